@@ -3,7 +3,9 @@
 import contextlib
 import hashlib
 import json
+import os
 import subprocess
+from unittest import mock
 
 import pytest
 import redis
@@ -11,7 +13,8 @@ import redis
 import cpp_program
 from cluster import WEIR, weir
 from conftest import managed_cluster
-from patience import Patient, patiently
+from patience import Patient, patiently, pipelined
+from preload import preload
 from sanitizers import SANITIZED
 from waiting import wait_until
 
@@ -147,6 +150,29 @@ def test_another_users_cursor_shows_no_key(cluster, way):
         assert client.scan(cursor, "rate:*") == (0, [b"rate:9"])
 
 
+def test_a_writer_does_not_read_back_its_pipelined_write(cluster):
+    with connect(cluster, "owners", "trips") as client:
+        with pytest.raises(redis.exceptions.NoPermissionError):
+            pipelined(client, [("SET", "audit:9", "v"), ("GET", "audit:9")])
+
+
+def test_a_proxy_whose_login_has_lapsed_logs_in_again(cluster):
+    def is_served():
+        with contextlib.suppress(redis.RedisError), \
+                redis.Redis("127.0.0.1", cluster.base_port + 50, password="changed") as later:
+            return later.get("rate:1") == b"1"
+
+    with connect(cluster, "owners", "trips") as client:
+        assert client.get("rate:1") == b"1"
+        try:
+            replace(cluster, "", "read the changed --users-file")
+            save(cluster.users.with_name("trips"), "changed")
+            replace(cluster, USERS.replace("of-trips", "changed"), "read the changed --users-file")
+            wait_until(is_served)
+        finally:
+            replace(cluster, USERS, "read the changed --users-file")
+
+
 def test_a_denied_close_leaves_the_part_that_its_user_may_read(cluster):
     snapshot = cluster.patient().execute_command("SNAPSHOT", "OPEN", "rate:", "t").decode()
     with connect(cluster, "owners", "trips") as client:
@@ -207,6 +233,18 @@ def test_the_cpp_client_names_its_user(cluster, tmp_path):
     assert put("trips", "of-trips", "trip:3", "secret") == "ok\ndenied\n"
     assert "wrong user or password" in put("trips", cluster.credential("password"), "trip:3")
     assert "wrong password" in put("", "of-trips", "trip:3")
+
+
+@pytest.mark.skipif(SANITIZED, reason="sanitizer builds have no library")
+def test_the_cpp_client_secures_its_connections_at_its_limit_of_threads(cluster, tmp_path):
+    words = [cpp_program.build("user_client", tmp_path), cluster.status()["cluster_id"],
+             cluster.node("compute-0")["address"], cluster.tls / "ca.crt", "trips", "of-trips",
+             "trip:4"]
+    with mock.patch.dict(os.environ):
+        preload("few_threads", tmp_path)
+        for room in "01":
+            os.environ["THREAD_ROOM"] = room
+            wait_until(lambda: subprocess.check_output(words, text=True, timeout=60) == "ok\n")
 
 
 def test_users_need_a_password_for_the_default_user(tmp_path):

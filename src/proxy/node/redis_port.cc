@@ -62,6 +62,7 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
       client::MakeRouter(loop, nodes, client::Shedding::kOff, /*origin=*/nullptr, allowance);
   options.password = credentials_.password;
   options.users = credentials_.users;
+  options.store_has_user = !credentials_.user.empty();
   options.connection_count_max = std::min(resp::ConnectionCountMax(), budgets_.connection_count);
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();

@@ -60,6 +60,8 @@ struct Options {
   std::shared_ptr<SlowLog> slow_log = std::make_shared<SlowLog>();
   bool allow_flush = false;
   std::shared_ptr<const io::Users> users;  // Besides the default one. May be null.
+  // The store acts for a user whose rights only the owners know.
+  bool store_has_user = false;
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.

@@ -64,6 +64,16 @@ TEST_F(RefusedWatch, AbortsTheNextExecIfItWasInvalid) {
   }
 }
 
+TEST_F(RefusedWatch, AbortsTheNextExecIfTheOwnerDeniedIt) {
+  const std::string transaction = "MULTI\nSET k 1\nEXEC\n";
+  for (const bool is_pipelined : {false, true}) {
+    Send("WATCH k\n" + (is_pipelined ? transaction : ""));
+    store.AnswerAll({Status::Code::kDenied, "not yours"});
+    EXPECT_THAT(Ask(is_pipelined ? "" : transaction), HasSubstr("+QUEUED\r\n-EXECABORT"));
+    EXPECT_TRUE(store.data.empty());
+  }
+}
+
 TEST_F(RefusedWatch, AbortsTheTransactionThatItIsIn) {
   EXPECT_THAT(Ask("MULTI\nWATCH k\nSET k 1\nEXEC\n"), HasSubstr("-EXECABORT"));
   EXPECT_TRUE(store.data.empty());

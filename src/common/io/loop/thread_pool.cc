@@ -1,5 +1,6 @@
 #include "common/io/loop/thread_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -40,6 +41,8 @@ ThreadPool::ThreadPool(const std::string& name, size_t thread_count, Priority pr
     : live_count_(thread_count) {
   WEIR_CHECK(thread_count > 0);
   sem_init(&wake_, 0, 0);
+  // A thread that cannot be had throws, and no destructor then joins the earlier ones.
+  absl::Cleanup undo = [this] { Stop(); };
   for (size_t i = 0; i < thread_count; ++i) {
     threads_.emplace_back([this, name, priority] {
       NameThisThread(name);
@@ -48,6 +51,7 @@ ThreadPool::ThreadPool(const std::string& name, size_t thread_count, Priority pr
       Work();
     });
   }
+  std::move(undo).Cancel();
 }
 
 ThreadPool::~ThreadPool() {

@@ -35,6 +35,14 @@ absl::Status OutOfQuota() {
                   DescriptorCountMax()));
 }
 
+// Whether it has lost all rights, although another login under its name would have some.
+bool HasLapsed(Login& login, const Users& users) {
+  const uint64_t change_count = users.change_count();
+  const User& own = login.user();
+  return own.password_digests.empty() && !users.Find(own.name)->password_digests.empty() &&
+         users.change_count() == change_count;
+}
+
 class Acceptor final : Watcher {
  public:
   Acceptor(EpollLoop& loop, FileDescriptor socket, Port port)
@@ -171,6 +179,12 @@ class Acceptor final : Watcher {
                   first.loop == &loop ? first
                                       : choose({guest.service, lane, guest.trusted, guest.login}));
             }};
+    if (guest.login) {
+      host.login_has_lapsed = [login = *guest.login,
+                               users = port_.guard.credentials.users]() mutable {
+        return HasLapsed(login, *users);
+      };
+    }
     loop.Post([&loop, connection = std::move(connection), guest, sharing,
                host = std::move(host)]() mutable {
       if (sharing == Sharing::kAllLanes) loop.NoteManyPeers();

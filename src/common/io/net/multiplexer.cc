@@ -9,6 +9,7 @@ namespace {
 // Whoever gives up a stream after such a silence wants a new connection, out of TCP's back-off.
 constexpr Duration kStuckAfter = 50ms;
 constexpr Duration kTrimPeriod = 1s;
+constexpr Duration kLoginCheckPeriod = 500ms;
 
 Counter damaged_count("weir_net_damaged_bundles_total",
                       "Connections that were closed because bytes failed their checksum.");
@@ -36,6 +37,7 @@ Multiplexer::Multiplexer(EpollLoop& loop, Connection connection, Service service
       socket_(loop, std::move(connection), service) {
   socket_.set_source(*this);
   socket_.Start(*this);
+  if (host_->login_has_lapsed) login_timer_.After(kLoginCheckPeriod);
 }
 
 Multiplexer::~Multiplexer() {
@@ -186,6 +188,11 @@ void Multiplexer::End(SharedStream& stream, const absl::Status& reason, bool was
 void Multiplexer::OnClose(const absl::Status& reason) {
   const std::unique_ptr<Multiplexer> self = std::exchange(release_, nullptr)();
   while (!streams_.empty()) End(*streams_.begin()->second, reason);
+}
+
+void Multiplexer::CheckLogin() {
+  if (!host_->login_has_lapsed()) return login_timer_.After(kLoginCheckPeriod);
+  OnClose(absl::UnauthenticatedError("the caller's login has lapsed"));
 }
 
 void Multiplexer::Trim() {

@@ -24,6 +24,8 @@ class Multiplexer final : Stream::Receiver, SocketStream::Source {
   struct Host {
     std::function<bool()> is_open;  // If not, they are refused.
     std::function<void(uint32_t lane, std::unique_ptr<SharedStream>)> accept;
+    // If set, it is asked now and then whether to close, so that the caller logs in anew.
+    std::function<bool()> login_has_lapsed;
   };
   // Called once, when the connection is over. It returns the multiplexer's owning pointer.
   using Release = absl::AnyInvocable<std::unique_ptr<Multiplexer>()>;
@@ -67,6 +69,7 @@ class Multiplexer final : Stream::Receiver, SocketStream::Source {
   void Detach(SharedStream& stream);
   void End(SharedStream& stream, const absl::Status& reason, bool was_refused = false);
   void Trim();
+  void CheckLogin();
   BodyChecksum checksum() const {
     return socket_.secure() ? BodyChecksum::kOff : BodyChecksum::kOn;
   }
@@ -82,6 +85,7 @@ class Multiplexer final : Stream::Receiver, SocketStream::Source {
   std::optional<Instant> unanswered_since_;
   bool retired_ = false;
   Timer trim_timer_{loop_, [this] { Trim(); }};
+  Timer login_timer_{loop_, [this] { CheckLogin(); }};
   Lifetime lifetime_;
 };
 

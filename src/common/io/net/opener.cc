@@ -1,5 +1,7 @@
 #include "common/io/net/opener.h"
 
+#include <system_error>
+
 #include "common/base/check.h"
 #include "common/base/clock.h"
 
@@ -21,6 +23,15 @@ absl::StatusOr<uint32_t> Shake(TlsContext& context, const TlsSession::Terms& ter
     connection.tls = *std::move(session);
   }
   return connection.tls->Shake();
+}
+
+// Null if the process may start no more threads. The loop then does the work itself.
+Executor* SecurerOf(EpollLoop& loop, bool for_crowd, bool for_newcomer) {
+  try {
+    return &loop.securer(for_crowd, for_newcomer);
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
 }
 
 }  // namespace
@@ -73,10 +84,10 @@ absl::Status Opener::OnConnected() {
 // The task owns the connection meanwhile, so the opener may be destroyed at any time.
 void Opener::Secure() {
   const bool accepted = terms_.host.empty();
-  Executor& securer = loop().securer(accepted && !handshake_, accepted && !tls_);
+  Executor* const securer = SecurerOf(loop(), accepted && !handshake_, accepted && !tls_);
   Connection lent{Exchange(FileDescriptor()), std::move(tls_)};
-  securer.Submit([this, &loop = loop(), alive = lifetime_.watch(), context = tls_context_,
-                  terms = terms_, lent = std::move(lent)]() mutable {
+  Task step = [this, &loop = loop(), alive = lifetime_.watch(), context = tls_context_,
+               terms = terms_, lent = std::move(lent)]() mutable {
     if (alive.expired()) return;
     absl::StatusOr<uint32_t> awaited =
         Shake(*context, terms, lent, loop.triage(!terms.own_protocol));
@@ -86,7 +97,8 @@ void Opener::Secure() {
       tls_ = std::move(lent.tls);
       FinishIfOver(OnSecuring(awaited));
     });
-  });
+  };
+  securer != nullptr ? securer->Submit(std::move(step)) : step();
 }
 
 absl::Status Opener::OnSecuring(const absl::StatusOr<uint32_t>& awaited) {

@@ -62,9 +62,7 @@ void Exec(const Call& call) {
   if (!ParseConditions(call, checks)) {
     return call.Fail("EXECABORT Transaction discarded because of: invalid check condition syntax");
   }
-  if (watches && watches->doomed()) {
-    return call.Fail("EXECABORT Transaction discarded because of: a WATCH before it was refused");
-  }
+  if (watches && watches->doomed()) return call.Fail(WatchList::kDoomed);
   if (watches) watches->AddChecks(checks);
 
   Plan& plan = transaction->plan;

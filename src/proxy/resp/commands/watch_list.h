@@ -43,7 +43,9 @@ class WatchList {
   }
   bool HasAllIds() const { return id_count_ == entries_.size(); }
 
-  // For a WATCH that was refused before its keys were added.
+  // For a WATCH that would be refused again. Its EXEC gets this error.
+  static constexpr std::string_view kDoomed =
+      "EXECABORT Transaction discarded because of: a WATCH before it was refused";
   void Doom() { doomed_ = true; }
   bool doomed() const { return doomed_; }
 

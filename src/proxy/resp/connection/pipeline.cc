@@ -288,8 +288,10 @@ void Pipeline::TryToRide(PendingReply& read) {
     return pending_reply.simple && pending_reply.shape == Part::Shape::kValue &&
            pending_reply.kind == Kind::kGet;
   };
+  // A user who may write a key need not be one who may read it.
+  const bool needs_owner = store_has_user_ && read.kind == Kind::kGet;
   const bool tells_value =
-      (leader.kind == Kind::kPut && leader.request) ||
+      (leader.kind == Kind::kPut && leader.request && !needs_owner) ||
       (is_plain_get(leader) && is_plain_get(read) && leader.protocol == read.protocol);
   if (!tells_value || leader.least_key() != read.least_key()) return;
   leader.ridden = true;
@@ -335,6 +337,7 @@ void Pipeline::Send(PendingReply& pending_reply) {
   // It may have waited for any time. One without its request has been sent before.
   if (const auto error =
           pending_reply.request ? PermissionError(pending_reply.request->plan) : std::nullopt) {
+    if (pending_reply.watches) pending_reply.request->plan.watches->Doom();
     Refuse(pending_reply, *error);
     return advance_.Schedule();
   }
@@ -422,8 +425,8 @@ void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
 
 void Pipeline::SendTransaction(PendingReply& pending_reply) {
   Plan& plan = pending_reply.request->plan;
-  if (plan.watches && plan.is_exec && !plan.watches->HasAllIds()) {
-    Refuse(pending_reply, kUnguarded);
+  if (plan.watches && plan.is_exec && (plan.watches->doomed() || !plan.watches->HasAllIds())) {
+    Refuse(pending_reply, plan.watches->doomed() ? WatchList::kDoomed : kUnguarded);
     return advance_.Schedule();
   }
   if (plan.watches) plan.watches->FillInIds(plan.steps);
@@ -434,6 +437,7 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
       const Plan& sent = pending_reply.request->plan;
       if (pending_reply.watches && status.ok())
         sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
+      if (pending_reply.watches && status.code == Status::Code::kDenied) sent.watches->Doom();
       if (status.code == Status::Code::kUnknown && std::ranges::none_of(sent.steps, wire::Writes)) {
         status.code = Status::Code::kBusy;
       }

@@ -71,7 +71,8 @@ class Pipeline {
         patient_parties_(options.patient_parties),
         slow_log_(*options.slow_log),
         read_at_(options.read_at),
-        cursors_(options.cursors) {}
+        cursors_(options.cursors),
+        store_has_user_(options.store_has_user) {}
 
   // Says that all requests submitted until the next call have already arrived.
   void BeginBatch() { ++batch_; }
@@ -177,6 +178,7 @@ class Pipeline {
   const SlowLog& slow_log_;
   const decltype(Options::read_at) read_at_;
   CursorExchange* const cursors_;
+  const bool store_has_user_;
 
   const uint64_t party_ = loop_.Random();
   Window window_;
