@@ -96,8 +96,10 @@ def test_a_merge_finds_a_bad_sector(cluster):
     path, _ = damage(cluster, "memory-1", 1500, bad_sector(errno.EILSEQ))
     cluster.up()
 
+    # All of them. A file that is only half dead may never be the best one to merge.
     def overwrite_its_neighbours():
-        pipelined(cluster.redis(), [("SET", *row) for row in list(model.items())[1::2]])
+        pipelined(cluster.redis(), [("SET", key, value) for key, value in model.items()
+                                    if value != value_of(1500)])
         return cluster.metrics("memory-1")[DAMAGED] or cluster.metrics("memory-1")[POSTPONED]
 
     wait_until(overwrite_its_neighbours)
