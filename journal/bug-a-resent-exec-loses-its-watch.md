@@ -9,6 +9,8 @@
 A review of the first version found that it missed an `EXEC` which is refused before it has been read whole, and that a closed connection kept those watches.
 
 **What is left.** Only the last watched transaction of a connection is remembered. A resend on another connection has no guard. Nor has one whose `WATCH` was refused too, and overlooked: that looks just like the next borrower's repeat, which must succeed.
+An independent tester (a model), on this fix, showed one more: a queued command gets `BUSY` before it is read, and the `EXECABORT` ends the watches, as in Redis. The resend cannot be recognised, since one of its commands was never seen.
+The manual could be read as allowing a resend from `MULTI` there, and now says to begin at `WATCH`.
 
 **Cost.** Each watched transaction is encoded and hashed once more. That was not measured. The connection holds its last watches until the next ones.
 

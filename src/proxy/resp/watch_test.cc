@@ -95,7 +95,8 @@ TEST_F(RefusedWatch, EndsWithItsTransactionAtAnExecThatIsTooLarge) {
 TEST(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
   struct CheckedStore : FakeStore {
     void Transact(std::span<const Operation> steps, TransactionCallback done) override {
-      was_guarded = steps.front().watch != 0;
+      was_guarded =
+          std::ranges::any_of(steps, [](const Operation& step) { return step.watch != 0; });
       FakeStore::Transact(steps, std::move(done));
     }
     bool was_guarded = false;
@@ -113,6 +114,7 @@ TEST(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
   is_guarded("WATCH cash\n", kOk);
   EXPECT_TRUE(is_guarded(debit, kBusy));
   EXPECT_FALSE(is_guarded("MULTI\nSET cash 5\nEXEC\n", kOk));
+  EXPECT_FALSE(is_guarded("MULTI\nSET cash 70\nEXEC NX cash\n", kOk));
   EXPECT_TRUE(is_guarded(debit, kUnknown));
   EXPECT_TRUE(is_guarded(debit, kCheckFailed));
   EXPECT_FALSE(is_guarded(debit, kOk));

@@ -202,7 +202,7 @@ void RefuseUnread(Session& session, std::string_view name, std::string_view erro
                   Request& request) {
   if (Is(name, "watch")) DoomWatches(session);
   if (Is(name, "exec") && session.transaction) {
-    if (const auto watches = handlers::TakeWatches(session, *session.transaction))
+    if (const auto watches = handlers::TakeWatches(session, *session.transaction, std::nullopt))
       watches->OnExecEnded(Status::Code::kBusy);
     session.transaction.reset();
   }

@@ -110,6 +110,8 @@ void FailArity(const Call& call, std::string_view name);
 void FailOption(const Call& call, std::string_view option);
 void FailSubcommand(const Call& call);
 // The watches that guard the transaction, which has come to its EXEC. Null if there are none.
-std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction);
+// `conditions` are EXEC's own words, unless it was refused unread.
+std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction,
+                                       std::optional<Words> conditions);
 
 }  // namespace weir::resp::handlers

@@ -56,6 +56,7 @@ struct Session {
   // Of the last EXEC that had any, and what tells its transaction from others.
   std::shared_ptr<WatchList> last_watches;
   uint64_t last_watched_hash = 0;
+  std::optional<uint64_t> last_conditions_hash;  // Unless that EXEC was refused unread.
 };
 
 }  // namespace weir::resp

@@ -27,7 +27,8 @@ bool ParseConditions(const Call& call, std::vector<Operation>& checks) {
 }  // namespace
 
 // A transaction that is sent again without its WATCH still rests on what was read under that.
-std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction) {
+std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction,
+                                       std::optional<Words> conditions) {
   std::shared_ptr<WatchList>& last = session.last_watches;
   if (transaction.doomed) return std::move(session.watches);
   if (!session.watches && !(last && last->expects_resend())) return nullptr;
@@ -38,8 +39,19 @@ std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& tran
     wire::EncodeOperation(encoded, step);
     hash = Hash(encoded.view(), hash);
   }
-  if (!session.watches) return hash == session.last_watched_hash ? last : nullptr;
+  std::optional<uint64_t> conditions_hash;
+  if (conditions) {
+    uint64_t sum = 0;
+    for (const std::string_view word : *conditions) sum = Hash(word, sum);
+    conditions_hash = sum;
+  }
+  if (!session.watches) {
+    const bool conditions_differ = conditions_hash && session.last_conditions_hash &&
+                                   conditions_hash != session.last_conditions_hash;
+    return hash == session.last_watched_hash && !conditions_differ ? last : nullptr;
+  }
   session.last_watched_hash = hash;
+  session.last_conditions_hash = conditions_hash;
   last = std::move(session.watches);
   return last;
 }
@@ -54,7 +66,8 @@ void Multi(const Call& call) {
 void Exec(const Call& call) {
   const std::unique_ptr<Transaction> transaction = std::move(call.session.transaction);
   if (!transaction) return call.Fail("ERR EXEC without MULTI");
-  std::shared_ptr<WatchList> watches = TakeWatches(call.session, *transaction);
+  std::shared_ptr<WatchList> watches =
+      TakeWatches(call.session, *transaction, call.words.subspan(1));
   if (transaction->doomed) {
     return call.Fail("EXECABORT Transaction discarded because of previous errors.");
   }
