@@ -1,4 +1,4 @@
-# A load that waits harms the other clients of its lane
+# A load that waits harms the other clients of its lane (open in part)
 
 An independent tester (a model), on the [fix for bulk loads](bug-bulk-loads-need-an-option.md), found three ways in which it does.
 
@@ -8,13 +8,13 @@ An independent tester (a model), on the [fix for bulk loads](bug-bulk-loads-need
 
 A lane's clients share one router. The waiting write held the head of its group's chain, and the floor below which owners may forget results.
 
-**Fix.** At a Redis port, each connection has its own chains. A write that waits takes a new number before each attempt, if all attempts in its chain have been refused. The tester's three scripts then pass.
+**Fix.** A write that waits takes a new number before each attempt, if all attempts in its chain have been refused. That is for the third way.
+
+The first two are open. A chain for each connection mended them, but [let an abandoned write overtake a later one](bug-chains-by-connection-reorder-a-reconnecting-client.md), and was undone.
 
 **The first attempt** was set aside, as its one run of bulk increments gave 447 `UNKNOWN`s. It made the new number a condition for sending. So a chain's first write stood still while any
 behind it was in flight, and was given up if one was in doubt. Now it goes out under its old number in both cases.
 Whether that caused the `UNKNOWN`s is not known: the run's logs are gone, and the machine was crowded. Six runs with the present fix had no `UNKNOWN`, nor had six without it.
 In one of the former a node lost its lease, at a load average of about 280 on 32 cores, and 29% of the commands got `BUSY`.
 
-**Cost.** Writes of two connections to one group no longer keep the order in which a lane read them. That was never promised, and never held across lanes.
-
-**Tests.** `src/client/writes/patient_parties_test.cc`. They replace a process test that showed the first fault in only 5 runs of 20.
+**Tests.** `src/client/writes/patient_parties_test.cc`. `tests/test_open_loads.py` is expected to fail, and showed the first fault in 5 runs of 20.

@@ -89,7 +89,6 @@ class Dispatcher {
 
   // For the pending calls that are started from now on.
   void ActFor(uint64_t party) { party_ = party; }
-  uint64_t party() const { return party_; }
   // Whether a call for that key is to be refused, because its owner or the way there is overloaded.
   // The program has yet to hear of `refused_count` earlier refusals.
   bool Sheds(std::string_view key, size_t refused_count);

@@ -39,16 +39,19 @@ TEST_F(PatientPartyTest, InTheEndItIsToldTheOwnersReason) {
   EXPECT_LT(others.wait, 1ms);
 }
 
-TEST_F(PatientPartyTest, AtAPortOnlyItsOwnWritesWaitBehindIt) {
+TEST_F(PatientPartyTest, AtAPortALaterConnectionsWriteDoesNotOvertakeIt) {
   lease::LeasePeriods lease(loop, 90ms, [](Instant /*asked*/, auto /*urgency*/) {});
   const lease::Origin origin{lease};
   router = MakeRouter(loop, {"a"}, Shedding::kOff, &origin);
-  script = [](const Call& call) { call.value == "load" ? call.Fail(Code::kBusy) : call.Serve(); };
+  script = [&, end = loop.now() + 300ms](const Call& call) {
+    call.value == "old" && loop.now() < end ? call.Fail(Code::kBusy) : call.Serve();
+  };
   BePatientFor(4s);
-  const Answer& load = Put("{g}1", "load");
+  const Answer& old = Put("k", "old");
   router->ActFor(8);
-  EXPECT_EQ(Await(Put("{g}2", "modest")), kOk);
-  EXPECT_FALSE(load.code);
+  EXPECT_EQ(Await(Put("k", "new")), kOk);
+  EXPECT_EQ(Await(old), kOk);
+  EXPECT_EQ(applied, (Rows{{"k", "old"}, {"k", "new"}}));
   router.reset();
 }
 

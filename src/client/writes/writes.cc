@@ -280,9 +280,8 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
                    Callback&& done) {
-  // With an origin the parties are separate clients, and one must not wait behind another's load.
-  const uint64_t group =
-      Hash(GroupOf(steps.front().key), origin_ != nullptr ? dispatcher_.party() : 0);
+  // Parties share a chain, as a client that gave a write up may be back as another party.
+  const uint64_t group = Hash(GroupOf(steps.front().key));
   // After a burst the table would stay too sparse for the cache.
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
     chain_ends_.rehash(0);

@@ -16,9 +16,8 @@ namespace weir::client {
 // Numbers a client's writes and retries them, so that each is applied at most once and those of one
 // group in the order of issue. See wire::Write for what owners do with the numbers.
 //
-// A chain is the unresolved writes of one group; with an origin, each party has its own. The floor
-// is the lowest number that is still awaited; every attempt carries it, and a range that has logged
-// it refuses all lower numbers.
+// A chain is the unresolved writes of one group. The floor is the lowest number that is still
+// awaited; every attempt carries it, and a range that has logged it refuses all lower numbers.
 //
 // 1. Numbers rise along each chain, and every attempt names the write before it in the chain.
 // 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
