@@ -15,7 +15,6 @@ from cluster import WEIR, weir
 from conftest import managed_cluster
 from patience import Patient, patiently, pipelined
 from preload import preload
-from sanitizers import SANITIZED
 from waiting import wait_until
 
 USERS = f"""
@@ -222,7 +221,6 @@ def test_a_waiting_feed_read_ends_with_its_users_rights(cluster):
             replace(cluster, USERS, "read the changed --users-file")
 
 
-@pytest.mark.skipif(SANITIZED, reason="sanitizer builds have no library")
 def test_the_cpp_client_names_its_user(cluster, tmp_path):
     words = [cpp_program.build("user_client", tmp_path), cluster.status()["cluster_id"],
              cluster.node("compute-0")["address"], cluster.tls / "ca.crt"]
@@ -235,7 +233,6 @@ def test_the_cpp_client_names_its_user(cluster, tmp_path):
     assert "wrong password" in put("", "of-trips", "trip:3")
 
 
-@pytest.mark.skipif(SANITIZED, reason="sanitizer builds have no library")
 def test_the_cpp_client_secures_its_connections_at_its_limit_of_threads(cluster, tmp_path):
     words = [cpp_program.build("user_client", tmp_path), cluster.status()["cluster_id"],
              cluster.node("compute-0")["address"], cluster.tls / "ca.crt", "trips", "of-trips",
