@@ -8,6 +8,9 @@ A watched `EXEC` got `BUSY`. The connection later sent the same commands with no
 
 **Fix.** The conditions must be the same too. Those of an `EXEC` that was refused before it was read are not known, and match any.
 
+The first fix compared `EXEC`'s raw words. Another independent tester (a model) resent a transaction with its conditions in another order, and it ran without its watches.
+Now the parsed conditions are compared, in any order. A resend that adds or drops a condition still counts as another transaction.
+
 **Cost.** A hash of the conditions for each watched transaction. It was not measured.
 
 **Test.** `RefusedExec.KeepsItsWatchesForTheSameTransactionOnly`.

@@ -124,6 +124,10 @@ TEST(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
   EXPECT_FALSE(is_guarded("UNWATCH\n" + debit, kOk));
 
   is_guarded("WATCH cash\n", kOk);
+  EXPECT_TRUE(is_guarded("MULTI\nSET cash 70\nEXEC XX cash IFNE cash 0\n", kBusy));
+  EXPECT_TRUE(is_guarded("MULTI\nSET cash 70\nEXEC ifne cash 0 xx cash\n", kOk));
+
+  is_guarded("WATCH cash\n", kOk);
   const std::string unread = Encoding({"EXEC", "IFNE", "cash", std::string(2 * kMiB, 'v')});
   rig.Ask(peer, "MULTI\nSET cash 70\n" + unread);
   EXPECT_TRUE(is_guarded(debit, kOk));

@@ -46,7 +46,17 @@ absl::Status Catalog::ReadShares(absl::FunctionRef<absl::Status(const std::strin
 
 absl::Status Catalog::SkimShare(const std::string& name, UnixMs until) {
   const absl::StatusOr<ShareRecord> progress = folder_.Read<ShareRecord>(names::Progress(name));
-  if (absl::IsNotFound(progress.status()) || IsDamage(progress.status())) return absl::OkStatus();
+  if (absl::IsNotFound(progress.status()) || IsDamage(progress.status())) {
+    // A restore still counts it, by its generations.
+    WEIR_TRY(ReadShare(name));
+    Share& share = shares_.back();
+    if (const auto later = share.points.upper_bound(until); later != share.points.begin()) {
+      share.reached = std::prev(later)->first;
+    } else {
+      shares_.pop_back();
+    }
+    return absl::OkStatus();
+  }
   WEIR_TRY(progress.status());
   const auto generations = folder_.ListTimes(name, names::ParseGeneration);
   WEIR_TRY(generations.status());

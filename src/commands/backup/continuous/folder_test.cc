@@ -249,6 +249,8 @@ TEST_F(BackupPoints, AShareReachesOnlyAsFarAsTheOthers) {
   EXPECT_THAT(Outcome({}, kLow), AllOf(WholeUpTo(3), HasSubstr("have later points")));
   AddGeneration(kHigh, 2, 6);
   expect_reach(6, &kHigh);
+  ASSERT_TRUE(std::filesystem::remove(folder().File(names::Progress(names::Share(kHigh))).path));
+  expect_reach(6, &kHigh);
   AddGeneration(kHigh, 6, 9, /*finished=*/false, /*follows=*/6);
   expect_reach(9, &kHigh);
   AddGeneration(kHigh, 12, 20, /*finished=*/false, /*follows=*/9);

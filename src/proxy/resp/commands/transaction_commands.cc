@@ -10,8 +10,8 @@ namespace {
 
 using Kind = Operation::Kind;
 
-bool ParseConditions(const Call& call, std::vector<Operation>& checks) {
-  for (Words rest = call.words.subspan(1); !rest.empty();) {
+bool ParseConditions(Words rest, std::vector<Operation>& checks) {
+  while (!rest.empty()) {
     const Operation::Condition condition = ConditionNamed(rest[0]);
     const size_t count = Compares(condition) ? 3 : 2;
     if (condition == Operation::Condition::kAlways || rest.size() < count) return false;
@@ -24,6 +24,26 @@ bool ParseConditions(const Call& call, std::vector<Operation>& checks) {
   return true;
 }
 
+uint64_t HashOf(std::span<const Operation> steps) {
+  uint64_t hash = 0;
+  Buffer encoded;
+  for (const Operation& step : steps) {
+    encoded.Clear();
+    wire::EncodeOperation(encoded, step);
+    hash = Hash(encoded.view(), hash);
+  }
+  return hash;
+}
+
+// The same for any order and spelling. Nothing if they are not known.
+std::optional<uint64_t> HashOfConditions(std::optional<Words> words) {
+  std::vector<Operation> checks;
+  if (!words || !ParseConditions(*words, checks)) return std::nullopt;
+  uint64_t sum = 0;
+  for (const Operation& check : checks) sum += HashOf({&check, 1});
+  return sum;
+}
+
 }  // namespace
 
 // A transaction that is sent again without its WATCH still rests on what was read under that.
@@ -32,19 +52,8 @@ std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& tran
   std::shared_ptr<WatchList>& last = session.last_watches;
   if (transaction.doomed) return std::move(session.watches);
   if (!session.watches && !(last && last->expects_resend())) return nullptr;
-  uint64_t hash = 0;
-  Buffer encoded;
-  for (const Operation& step : transaction.plan.steps) {
-    encoded.Clear();
-    wire::EncodeOperation(encoded, step);
-    hash = Hash(encoded.view(), hash);
-  }
-  std::optional<uint64_t> conditions_hash;
-  if (conditions) {
-    uint64_t sum = 0;
-    for (const std::string_view word : *conditions) sum = Hash(word, sum);
-    conditions_hash = sum;
-  }
+  const uint64_t hash = HashOf(transaction.plan.steps);
+  const std::optional<uint64_t> conditions_hash = HashOfConditions(conditions);
   if (!session.watches) {
     const bool conditions_differ = conditions_hash && session.last_conditions_hash &&
                                    conditions_hash != session.last_conditions_hash;
@@ -72,7 +81,7 @@ void Exec(const Call& call) {
     return call.Fail("EXECABORT Transaction discarded because of previous errors.");
   }
   std::vector<Operation> checks;
-  if (!ParseConditions(call, checks)) {
+  if (!ParseConditions(call.words.subspan(1), checks)) {
     return call.Fail("EXECABORT Transaction discarded because of: invalid check condition syntax");
   }
   if (watches && watches->doomed()) return call.Fail(WatchList::kDoomed);
