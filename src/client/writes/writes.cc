@@ -39,6 +39,7 @@ class Writes::Write final : public PendingCall {
         lease_period_(writes.origin_ != nullptr ? writes.origin_->lease_period
                                                 : lease::kNoLeasePeriod),
         began_(writes.loop_.now()),
+        barrier_(writes.BarrierFor(steps)),
         puts_(wire::HasPut(steps)) {
     may_shed_ = true;
     Buffer& scratch = writes.scratch_;
@@ -55,7 +56,7 @@ class Writes::Write final : public PendingCall {
 
   bool Prepare(const Link& link) override {
     if (!uncertain_ && fenced()) return GiveUpSoon();
-    if (before_ != nullptr && !MayFollow(*before_, link)) {
+    if (!writes_.FloorHasPassed(barrier_) || (before_ != nullptr && !MayFollow(*before_, link))) {
       Prolong();
       return false;
     }
@@ -194,6 +195,7 @@ class Writes::Write final : public PendingCall {
     if (!uncertain_) return End(ToStatus(code, fenced() ? kFenced : why));
     unknown_writes.Add();
     given_up_ = true;
+    writes_.NoteUnknown(*this);
     End({Status::Code::kUnknown, why});
   }
 
@@ -225,6 +227,7 @@ class Writes::Write final : public PendingCall {
   Slab<Write>::Index place_ = 0;
   lease::LeasePeriod lease_period_;
   Instant began_;
+  uint64_t barrier_;
   // Its neighbours by number, among all unresolved writes.
   Write* lower_ = nullptr;
   Write* higher_ = nullptr;
@@ -305,6 +308,33 @@ void Writes::Run(Callback& done, Status status, std::span<const Outcome> outcome
   std::visit(Overloaded{[&](WriteCallback& callback) { callback(status); },
                         [&](TransactionCallback& callback) { callback(status, outcomes); }},
              done);
+}
+
+void Writes::NoteUnknown(const Write& write) {
+  last_unknown_ = std::max(last_unknown_, write.number_);
+  std::vector<Operation> steps;
+  if (write.step_count_ > 1 || !wire::DecodeOperations(write.operations_, steps) ||
+      steps.front().kind != Operation::Kind::kEraseRange) {
+    return;
+  }
+  Bounds keys{std::string(steps.front().key), std::string(steps.front().value)};
+  if (!FloorHasPassed(last_unknown_erase_)) {
+    keys.start = std::min(keys.start, unknown_erased_.start);
+    if (keys.EndsBefore(unknown_erased_.end)) keys.end = unknown_erased_.end;
+  }
+  unknown_erased_ = std::move(keys);
+  last_unknown_erase_ = std::max(last_unknown_erase_, write.number_);
+}
+
+uint64_t Writes::BarrierFor(std::span<const Operation> steps) const {
+  if (steps.front().kind == Operation::Kind::kEraseRange) return last_unknown_;
+  if (FloorHasPassed(last_unknown_erase_)) return 0;
+  const auto is_erased = [&](const Operation& step) { return unknown_erased_.Contains(step.key); };
+  return std::ranges::any_of(steps, is_erased) ? last_unknown_erase_ : 0;
+}
+
+bool Writes::FloorHasPassed(uint64_t number) const {
+  return number == 0 || lowest_ == nullptr || lowest_->number_ > number;
 }
 
 void Writes::Number(Write& write) {

@@ -24,8 +24,9 @@ namespace weir::client {
 //    every attempt was refused, or the floor that later attempts carry has passed it.
 // 3. A write gets a new number only if every attempt under the old one was refused.
 // 4. Once a write's lease period is over, no attempt at it can be logged. If an earlier one may
-// have been,
-//    further attempts only find that out.
+//    have been, further attempts only find that out.
+// 5. A range delete is in the chain of its first key only. So it is not sent until the floor has
+//    passed the writes that had ended as unknown, and writes to its keys wait likewise for it.
 class Writes {
  public:
   using Callback = std::variant<WriteCallback, TransactionCallback>;
@@ -44,6 +45,10 @@ class Writes {
  private:
   class Write;
 
+  void NoteUnknown(const Write& write);
+  // The number that the floor must pass before a write of these steps is sent.
+  uint64_t BarrierFor(std::span<const Operation> steps) const;
+  bool FloorHasPassed(uint64_t number) const;
   void RaiseNumbersPast(std::string_view stale_detail);
   void Number(Write& write);
   void Unlist(Write& write);
@@ -69,6 +74,10 @@ class Writes {
   Write* highest_ = nullptr;
   // The end of each chain, by the hash of its group. A collision only makes a write wait.
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;
+  // The highest numbers that have ended as unknown.
+  uint64_t last_unknown_ = 0;
+  uint64_t last_unknown_erase_ = 0;
+  Bounds unknown_erased_;  // Spans all such range deletes that the floor has yet to pass.
   Buffer scratch_;
   std::vector<Outcome> outcomes_;
 };

@@ -132,6 +132,53 @@ TEST_F(WritesTest, AnUnknownWriteBlocksItsKeyUntilTheFloorHasPassedIt) {
   EXPECT_EQ(applied, (Rows{{"k", "new"}}));
 }
 
+struct UnknownWritesTest : WritesTest {
+  // Another write holds the floor below this one for 400 ms more.
+  void EndAsUnknown(const Operation& step) {
+    script = [this, delayed = step.key, stale = true](const Call& call) mutable {
+      if (call.type != kWrite) return call.Serve();
+      if (call.key == "floor") return call.Fail(Code::kUncertain);
+      if (call.key != delayed) return call.Serve();
+      if (!std::exchange(stale, false)) return attempts.push_back(call);
+      After(500ms, [call] { call.Fail(Code::kStaleNumber, Encoded(Fixed64(0))); });
+    };
+    After(400ms, [this] { Put("floor", ""); });
+    EXPECT_EQ(Write(step), kUnknown);
+  }
+
+  std::optional<Status::Code> Write(const Operation& step) {
+    std::optional<Status::Code> code;
+    router->Transact({&step, 1}, [&](Status status, auto /*outcomes*/) { code = status.code; });
+    EXPECT_TRUE(loop.RunUntil([&] { return code.has_value(); }));
+    return code;
+  }
+
+  const Operation put{Operation::Kind::kPut, "k", "v"};
+  const Operation erase{Operation::Kind::kEraseRange, "j", "l"};
+  std::vector<Call> attempts;
+};
+
+TEST_F(UnknownWritesTest, NoneLandsAfterALaterRangeDelete) {
+  EndAsUnknown(put);
+  EXPECT_EQ(Write(erase), kOk);
+  for (const Call& call : attempts) call.Serve();
+  EXPECT_EQ(applied, (Rows{{"j", "l"}}));
+}
+
+TEST_F(UnknownWritesTest, NoRangeDeleteLandsAfterALaterWriteToItsKeys) {
+  EndAsUnknown(erase);
+  EXPECT_EQ(Write(put), kOk);
+  for (const Call& call : attempts) call.Serve();
+  EXPECT_EQ(applied, (Rows{{"k", "v"}}));
+}
+
+TEST_F(UnknownWritesTest, ARangeDeleteHoldsUpNoOtherKey) {
+  EndAsUnknown(erase);
+  const Answer& answer = Put("l", "v");
+  EXPECT_EQ(Await(answer), kOk);
+  EXPECT_LT(answer.wait, 1ms);
+}
+
 // The loop's time stands still between two polls, however far apart they are.
 TEST_F(WritesTest, AWriteThatIsIssuedAfterAPauseSurvivesALostConnection) {
   ASSERT_EQ(Await(Put("k", "warm")), kOk);
