@@ -8,6 +8,8 @@
 
 **Fix.** It fails on a leap above the highest epoch of the whole cluster at its first look, which any later plan has; on any leap of keys whose range has had no quorum since that look, which an earlier plan may name; and on a recovery order for any of the keys.
 
-**What is left.** It still errs, on the safe side, if the keys are joined to a range that is recovered during the same purge, or to one recovered earlier before the purge has once seen them served.
+A developer (a model) later made each look that finds all the keys served count as the first. So they may also be joined to a range that is recovered during the purge.
+
+**What is left.** It still errs, on the safe side, if no look finds the keys served between that recovery and their join. Such a recovery may have undone an earlier join of theirs, with the deletes since.
 
 **Test.** `RecoveryWatchTest`.

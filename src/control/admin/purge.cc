@@ -21,8 +21,12 @@ bool RecoveryWatch::Sees(const ClusterState& state, const ClusterView& cluster_v
     if (epoch != 0 && !keys_.Intersect({bounds.first, bounds.second}).empty()) return true;
   }
   const bool is_first = !highest_;
+  Epoch highest = 0;
+  bool all_served = std::ranges::all_of(
+      cluster_view.gaps, [&](const Bounds& gap) { return gap.Intersect(keys_).empty(); });
   for (const RangeView& view : cluster_view.ranges) {
-    if (is_first) highest_ = std::max(highest_.value_or(0), view.route.epoch);
+    highest = std::max(highest, view.route.epoch);
+    if (is_first) highest_ = highest;
     const Bounds keys = view.bounds().Intersect(keys_);
     if (keys.empty()) continue;
     const auto is_reopened = [&](const Route& closed) {
@@ -31,6 +35,7 @@ bool RecoveryWatch::Sees(const ClusterState& state, const ClusterView& cluster_v
     };
     if (RecoveredBetween(*highest_, view.route.epoch) || std::ranges::any_of(closed_, is_reopened))
       return true;
+    all_served = all_served && view.HasQuorum();
     if (view.HasQuorum()) {
       std::erase_if(closed_, [&](const Route& closed) {
         return closed.range.id == view.id() && closed.range.bounds == view.bounds();
@@ -39,6 +44,7 @@ bool RecoveryWatch::Sees(const ClusterState& state, const ClusterView& cluster_v
       closed_.push_back(view.route);
     }
   }
+  if (all_served && highest_) highest_ = std::max(*highest_, highest);
   return false;
 }
 

@@ -18,9 +18,10 @@ class RecoveryWatch {
 
  private:
   const Bounds keys_;
-  // Of all ranges at the first look. Any later plan leaps above it.
+  // Of all ranges at the first look, or at the last that found all the keys served. Any later plan
+  // leaps above it.
   std::optional<Epoch> highest_;
-  // The keys' ranges that have had no quorum since then, so that an earlier plan may name them.
+  // The keys' ranges that have had no quorum at any look, so that an earlier plan may name them.
   std::vector<Route> closed_;
 };
 

@@ -42,6 +42,17 @@ TEST(RecoveryWatchTest, TakesNoJoinForARecovery) {
   EXPECT_TRUE(watch.Sees({}, {{Open(5, {}, 2 * kEpochLeap)}}));
 }
 
+TEST(RecoveryWatchTest, TakesNoJoinToARangeThatIsRecoveredMeanwhileForARecovery) {
+  for (const bool is_served : {true, false}) {
+    RecoveryWatch watch(kUpper);
+    EXPECT_FALSE(watch.Sees({}, {{Closed(1, kLower, 5), Open(2, kUpper, 5)}}));
+    // One that is sealed may have been joined before, and that recovery has then undone writes.
+    const RangeView upper = (is_served ? Open : Closed)(2, kUpper, 5);
+    EXPECT_FALSE(watch.Sees({}, {{Open(3, kLower, kEpochLeap), upper}}));
+    EXPECT_EQ(watch.Sees({}, {{Open(3, {}, kEpochLeap + 1)}}), !is_served);
+  }
+}
+
 TEST(PurgePatienceTest, ACauseThatLastsIsNamedWhateverElseMoves) {
   PurgePatience patience(20s);
   std::optional<std::string> cause;
