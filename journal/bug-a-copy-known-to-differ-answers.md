@@ -1,6 +1,6 @@
 # A copy that was known to differ still answered, and increments spread its values
 
-**Status: fixed, except after a recovery.** An independent tester (a model), on the faults that the manual admits, found it in 2 of 2 runs.
+**Status: fixed.** An independent tester (a model), on the faults that the manual admits, found it in 2 of 2 runs.
 
 The tester changed 40 counters in one memory node's RAM, and waited until the status named that node. Then 1,300 of 4,000 `GET`s were wrong, and `INCRBY` logged 13 wrong sums, which the good copies took too.
 
@@ -29,6 +29,7 @@ The first design was a log record, with the findings in the range's state. Every
 | What went wrong | Fix |
 | --- | --- |
 | `DEL` of a disputed key failed, once it [read before it was logged](bug-cold-deletes-end-unknown.md). A tester of the fixes found that. | The owner takes each copy's digest of that key, and weighs only whether it is empty. If the copies differ even in that, `DEL` still fails. Counting the key as present would have been a guess. |
+| A recovery took the latest copy even if it was disputed or outvoted. Its clones then agreed with it, which ended the dispute. | Of equally late copies it prefers an undisputed one. Otherwise it refuses and names the keys, which for an outvoted copy are all. The operator can bring another copy back, give this one up, or take it with `--accept-disputed-keys`. Keeping the keys unreadable instead would lose the many that are right, and no digest shows that a key was written since. |
 | A finding that came after a split missed the upper part. | A copy passes it on, as a dispute, to the copies that were split off it. |
 | Writing a disputed key ended the dispute also for open snapshots, which still read the old values. | The digest of disputed keys also covers each open snapshot's position. So the new value cannot be read until those snapshots end. A position in the stored finding would have spared that, but needed a new format. |
 
@@ -36,8 +37,7 @@ The first design was a log record, with the findings in the range's state. Every
 
 - A wrong copy answers until a comparison has reached those keys, which may take a scrub period.
 - One long scan without a lasting snapshot may still read the old value, if it began before the key was written and reaches it after the next comparison (read, not run).
-- A recovery takes the latest copy, even an outvoted one. Its clones inherit the dispute, but then all three agree, which ends it. Demanding two witnesses would keep those keys unreadable for good, as no digest shows that a key was written since. The finding would have to be marked as final, and each write would have to clear its own key. That needs a new stored format, and was not tried.
 
 ## Tests
 
-`comparisons_test.cc` and `tests/test_differing_copies.py`.
+`comparisons_test.cc`, `ACopyThatDifferedIsTakenOnlyOnTheOperatorsWord` and `tests/test_differing_copies.py`.

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import shutil
 from pathlib import Path
 from unittest import mock
 
@@ -36,6 +37,29 @@ def test_a_hung_disk_is_named_and_its_copies_are_replaced(new_cluster, tmp_path)
         switch.unlink()
     wait_until(lambda: not cluster.status()["problems"])
     assert everything(cluster.redis()) == acknowledged
+
+
+def test_a_recovery_goes_on_without_a_hung_disk(new_cluster, tmp_path):
+    cluster = new_cluster
+    with mock.patch.dict(os.environ):
+        preload("failing_disk", tmp_path)
+        cluster.up(compute=1)
+        cluster.patient().set("z", "kept")
+        cluster.wait_healthy()
+        cluster.down()
+        for name in ("memory-1", "memory-2"):
+            shutil.rmtree(cluster.node(name)["data_dir"])
+        for name in ("etcd-0", *NODES, "compute-0"):
+            cluster.start(name)
+    switch = cluster.dir / "hang-syncs"
+    switch.write_text("/memory-2/")
+    try:
+        wait_until(lambda: "the disk of memory-2 hangs" in str(cluster.status()["problems"]))
+        assert "Reopened" in cluster.run("recover", "--accept-loss").stdout
+        assert cluster.patient().get("z") == b"kept"
+    finally:
+        switch.unlink()
+    cluster.wait_healthy()
 
 
 @pytest.mark.parametrize("read", ["lookup", "scan"])

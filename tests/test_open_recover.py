@@ -3,40 +3,20 @@
 import signal
 
 from admin import call_etcd
-from conftest import managed_cluster
-from network import Network
 from open_bugs import open_bug, promise
 from test_promises import in_own_process
-from test_recovery import FIXED, nodes, read, start_with_a_spare
+from test_recovery import FIXED, read, recover_during_a_partition
 from waiting import wait_until
 
-OLD_SIDE = ("compute-0", "memory-0", "memory-1")
+
+def with_most_memory_nodes_cut_off(folder):
+    promise(b"old" not in recover_during_a_partition(folder, spare_is_known=False),
+            "the old side answered with an overwritten value")
 
 
-def recover_during_a_partition(folder):
-    network = Network()
-    with managed_cluster(folder / "cluster") as cluster:
-        start_with_a_spare(cluster)
-        network.cut(nodes(cluster, *OLD_SIDE),
-                    [node for node in cluster.nodes() if node["name"] not in OLD_SIDE])
-        # This test is both the operator, who cannot reach the old side, and a client there.
-        for name in OLD_SIDE:
-            cluster.kill(name, signal.SIGSTOP)
-        wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
-                                                     check=False).stdout)
-        cluster.patient(1).set("z", "new")
-        for name in OLD_SIDE:
-            cluster.kill(name, signal.SIGCONT)
-        during = [read(cluster.redis(0)) for _ in range(5)]
-        network.heal()
-        wait_until(lambda: read(cluster.redis(0)) == b"new")
-        assert cluster.patient(1).get("z") == b"new"
-        promise(b"old" not in during, "the old side answered with an overwritten value")
-
-
-@open_bug("nodes that a recovery gave up serve on while they are cut off from etcd and all others")
-def test_given_up_nodes_stop_serving_although_they_are_cut_off(tmp_path):
-    in_own_process(recover_during_a_partition, tmp_path)
+@open_bug("given-up nodes serve on while they are cut off, if they are most of the memory nodes")
+def test_given_up_nodes_stop_serving_although_they_were_the_majority(tmp_path):
+    in_own_process(with_most_memory_nodes_cut_off, tmp_path)
 
 
 @open_bug("nodes that a recovery gave up are served if they return when nothing that runs knows")

@@ -1,5 +1,6 @@
 """What `weir recover --accept-loss` refuses, and what `weir status` says of nodes out of reach."""
 
+import base64
 import fcntl
 import os
 import shutil
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 
-from admin import everything, fill_four_ranges, write
+from admin import call_etcd, everything, fill_four_ranges, write
 from cluster import WEIR
 from conftest import managed_cluster
 from network import CLIENTS, Network
@@ -86,6 +87,12 @@ def cut_off_with_their_owner(folder):
         refusal = cluster.run("recover", "--accept-loss", check=False)
         assert refusal.returncode == 1 and "Reopened" not in refusal.stdout
         assert "etcd still hears from memory-0 and memory-1" in refusal.stderr
+        # Their owner could lose etcd just before the order, and would then serve for some seconds.
+        network.cut(nodes(cluster, "memory-0", "memory-1"), cluster.nodes("etcd"))
+        for name in ("memory-0", "memory-1"):
+            cluster.run("node", "lost", name, check=False)
+        refusal = cluster.run("recover", "--accept-loss", check=False)
+        assert "etcd still hears from compute-0" in refusal.stderr
 
 
 def test_nodes_that_etcd_still_hears_from_are_not_given_up(tmp_path):
@@ -106,6 +113,8 @@ def return_to_an_owner_that_has_not_heard(folder):
         wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
                                                      check=False).stdout)
         cluster.patient(1).set("z", "new")
+        marks = call_etcd(cluster, "range", "journals")["kvs"]
+        assert not any(b"token" in base64.b64decode(mark["value"]) for mark in marks)
         for name in given_up:
             cluster.start(name)
         cluster.kill("compute-0", signal.SIGCONT)
@@ -116,6 +125,45 @@ def return_to_an_owner_that_has_not_heard(folder):
 
 def test_nodes_that_stopped_cleanly_and_were_given_up_do_not_vote_when_they_return(tmp_path):
     in_own_process(return_to_an_owner_that_has_not_heard, tmp_path)
+
+
+def recover_during_a_partition(folder, spare_is_known):
+    """Returns what the old side answers just after the recovery."""
+    network = Network()
+    old_side = ("compute-0", "memory-0", "memory-1")
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute_args=FIXED)
+        write(cluster.redis(), ROWS)
+        if spare_is_known:
+            cluster.run("local", "add", "memory")
+        cluster.run("move", "a", "compute-0")
+        cluster.wait_healthy()
+        network.cut(nodes(cluster, *old_side), cluster.nodes("etcd"))
+        # This test is both the operator, who cannot reach the old side, and a client there.
+        for name in old_side:
+            cluster.kill(name, signal.SIGSTOP)
+        if not spare_is_known:
+            cluster.run("local", "add", "memory")
+        network.cut(nodes(cluster, *old_side),
+                    [node for node in cluster.nodes() if node["name"] not in old_side])
+        wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
+                                                     check=False).stdout)
+        cluster.patient(1).set("z", "new")
+        for name in old_side:
+            cluster.kill(name, signal.SIGCONT)
+        during = [read(cluster.redis(0)) for _ in range(5)]
+        network.heal()
+        wait_until(lambda: read(cluster.redis(0)) == b"new")
+        assert cluster.patient(1).get("z") == b"new"
+        return during
+
+
+def with_half_the_memory_nodes_cut_off(folder):
+    assert b"old" not in recover_during_a_partition(folder, spare_is_known=True)
+
+
+def test_given_up_nodes_stop_serving_although_they_are_cut_off(tmp_path):
+    in_own_process(with_half_the_memory_nodes_cut_off, tmp_path)
 
 
 def test_of_two_recoveries_at_once_only_one_acts(new_cluster):

@@ -137,6 +137,7 @@ control::Membership::Options Application(const NodeOptions& options, uint16_t po
           .ack_disk = options.ack_disk,
           .patience = options.etcd_timeout,
           // An ordinary stop, so that no supervisor starts it again to compete for the name.
+          .founding_level = kKnownLevel,
           .on_replaced = [] { kill(getpid(), SIGTERM); }};
 }
 

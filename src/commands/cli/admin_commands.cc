@@ -20,6 +20,7 @@ struct AdminFlags {
   StatusFlags status;
   bool accept_loss = false;
   bool no_unlisted_nodes = false;
+  bool accept_disputed_keys = false;
   std::string key;
   std::vector<std::string> more_keys;
   std::string node;
@@ -65,7 +66,8 @@ absl::Status Recover(const control::Access& access, const AdminFlags& flags) {
         "recovering may give up acknowledged writes; agree to that with --accept-loss");
   }
   const auto announce = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
-  return control::AcceptLoss({access, flags.no_unlisted_nodes, announce, Tell});
+  return control::AcceptLoss(
+      {access, flags.no_unlisted_nodes, flags.accept_disputed_keys, announce, Tell});
 }
 
 absl::Status DeclareLost(const control::Access& access, const AdminFlags& flags) {
@@ -139,6 +141,8 @@ void AddAdminCommands(CLI::App& app) {
   recover.add_flag("--no-unlisted-nodes", flags->no_unlisted_nodes,
                    "Give up keys that no range or copy has: no memory node that the status omits "
                    "will come back");
+  recover.add_flag("--accept-disputed-keys", flags->accept_disputed_keys,
+                   "Take a copy although it differed from the others, and may have wrong values");
 }
 
 }  // namespace weir::cli

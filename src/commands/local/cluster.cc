@@ -141,7 +141,8 @@ absl::Status FoundIfBlank(const Layout& layout) {
   const auto access = OwnAccessTo(layout);
   WEIR_TRY(access.status());
   control::Etcd etcd(access->etcd_endpoints);
-  return control::FoundCluster(etcd, layout.settings.at("ack") == control::AckName(true));
+  return control::FoundCluster(etcd, layout.settings.at("ack") == control::AckName(true),
+                               kKnownLevel);
 }
 
 absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {

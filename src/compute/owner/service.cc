@@ -148,17 +148,26 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
             }};
   }
 
-  // Null if the request was parked or redirected instead.
+  // The lane may have been frozen since its turn began.
+  bool IsIsolated() { return lane_.directory.isolation().HoldsAt(lane_.loop.ExactNow()); }
+
+  // Null if the request was parked, refused or redirected instead.
   template <class Request>
   ServedRange* Locate(Requester to, const Request& request, Target target) {
     lane_.loop.CountRequest();
     standbys_.NoteRequest();
-    if (ServedRange* served_range = FindServed(target)) return served_range;
+    const auto unless_isolated = [&](ServedRange* range) -> ServedRange* {
+      if (!IsIsolated()) return range;
+      lane_.server.Fail(to, Code::kRetry, "the node hears neither etcd nor most memory nodes");
+      return nullptr;
+    };
+    if (ServedRange* served_range = FindServed(target)) return unless_isolated(served_range);
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds())) continue;
       constexpr bool kIsWrite = std::same_as<Request, wire::Write>;
-      if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr) return starting;
+      if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr)
+        return unless_isolated(starting);
       auto [size, resume] = Keep(to, request);
       claim.Park(to, size, kIsWrite, std::move(resume));
       return nullptr;
@@ -481,7 +490,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(Requester to, const wire::Report& /*request*/) {
     wire::Report::Reply reply{
         .totals = lane_.totals,
-        .cut_off = lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
+        .cut_off =
+            IsIsolated() || lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
     reply.refused_files = io::RefusedFile::All();

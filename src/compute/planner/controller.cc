@@ -61,6 +61,7 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
       irreplaceable_(irreplaceable),
       etcd_(access.etcd_endpoints),
       mirror_(access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); }) {
+  directory_.isolation().HearEtcd(membership_.renewal_began());
   mirror_.Start();
   thread_.loop().Post([this] { CheckEtcd(); });
 }
@@ -94,13 +95,24 @@ void Controller::Learn(const ClusterState& news) {
 }
 
 void Controller::Wake() {
+  CountRenewals();
   woken_ = true;
   if (!surveying_) timer_.NoLaterThan(std::max(looked_at_ + kWokenPause, rests_until_));
 }
 
 // Notices a watch that has gone deaf. Without etcd, it learns the routes from their owners.
 void Controller::CheckEtcd() {
+  const Instant renewal_began = membership_.renewal_began();
   const int64_t revision = membership_.revision();
+  if (revision != 0) {
+    // It was wiped or restored.
+    if (revision < std::exchange(last_known_revision_, revision)) {
+      renewals_.clear();
+      mirror_.ReadAfresh();
+    }
+    renewals_[revision] = renewal_began;
+  }
+  CountRenewals();
   mirror_.Expect(std::exchange(revision_at_last_check_, revision));
   if (revision != 0 || planner_) return check_timer_.After(kEtcdCheckPause);
   node_client_.TakeSurvey(*mirror_.state(), /*with_inventories=*/false,
@@ -110,6 +122,15 @@ void Controller::CheckEtcd() {
                             }
                             check_timer_.After(kEtcdCheckPause);
                           });
+}
+
+void Controller::CountRenewals() {
+  const int64_t learnt_to = mirror_.told_to();
+  std::erase_if(renewals_, [&](const auto& renewal) {
+    const auto& [revision, began] = renewal;
+    if (revision <= learnt_to) directory_.isolation().HearEtcd(began);
+    return revision <= learnt_to || began + Isolation::kPatience < thread_.loop().now();
+  });
 }
 
 void Controller::Look() {

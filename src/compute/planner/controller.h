@@ -29,6 +29,7 @@ class Controller {
   void Learn(const ClusterState& news);
   void Wake();
   void CheckEtcd();
+  void CountRenewals();
   void Look();
   void Decide(const Survey& survey);
   void Take(const Plan::Take& take);
@@ -55,6 +56,9 @@ class Controller {
   io::Timer timer_{thread_.loop(), [this] { Look(); }};
   io::Timer check_timer_{thread_.loop(), [this] { CheckEtcd(); }};
   int64_t revision_at_last_check_ = 0;
+  int64_t last_known_revision_ = 0;
+  // When etcd last had each revision, until the mirror has reached that.
+  std::map<int64_t, Instant> renewals_;
   std::optional<Planner> planner_;         // While in office.
   std::optional<FeedKeeper> feed_keeper_;  // Likewise.
   Gauge::Part shared_zones_;

@@ -52,7 +52,12 @@ void Mirror::Expect(int64_t revision) {
   const int64_t reached = watched_to_;
   // Listing everything would only add to the load that makes a watch trail.
   const bool stuck = std::exchange(watched_to_when_expected_, reached) == reached;
-  if (reached != 0 && reached < revision && stuck) etcd_.Interrupt();
+  if (reached != 0 && reached < revision && stuck) ReadAfresh();
+}
+
+void Mirror::ReadAfresh() {
+  told_to_ = 0;
+  etcd_.Interrupt();
 }
 
 void Mirror::Run() {
@@ -64,10 +69,10 @@ void Mirror::Run() {
 bool Mirror::Follow() {
   const auto listing = etcd_.List(kKeyPrefix);
   if (!listing.ok() || !Absorb(listing->entries, /*replace=*/true)) return false;
-  watched_to_ = listing->revision;
+  told_to_ = watched_to_ = listing->revision;
   while (Watch()) {
   }
-  watched_to_ = 0;
+  told_to_ = watched_to_ = 0;
   return true;
 }
 
@@ -80,6 +85,7 @@ bool Mirror::Watch() {
       whole = change.revision <= watched_to_.exchange(change.revision) + 1 && whole;
     }
     ours = Absorb(changes, /*replace=*/false);
+    if (ours) told_to_ = watched_to_.load();
     return ours && Now() < end;
   });
   if (!whole || !ours || Now() < end) return false;

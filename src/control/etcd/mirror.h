@@ -32,6 +32,9 @@ class Mirror {
   // Says that etcd had reached this revision a while ago. If the copy has not, and has stood still
   // since the last call, it is read afresh. Only for one thread.
   void Expect(int64_t revision);
+  void ReadAfresh();
+  // The revision up to which the listener has been told; 0 between watches.
+  int64_t told_to() const { return told_to_; }
 
  private:
   void Run();
@@ -45,6 +48,7 @@ class Mirror {
   Listener listener_;
   std::string cluster_id_;
   std::atomic<int64_t> watched_to_ = 0;  // A revision, or 0 between watches.
+  std::atomic<int64_t> told_to_ = 0;
   int64_t watched_to_when_expected_ = 0;
 
   std::mutex mutex_;

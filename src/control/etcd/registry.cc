@@ -66,12 +66,17 @@ absl::StatusOr<ClusterRecord> ChangeRecord(
   }
 }
 
-absl::Status FoundCluster(Etcd& etcd, bool ack_disk) {
+absl::Status FoundCluster(Etcd& etcd, bool ack_disk, uint32_t level) {
+  const absl::StatusOr<ClusterState> joined = ReadState(etcd, MemberKey(""));
+  WEIR_TRY(joined.status());
+  for (const auto& [name, member] : joined->members) level = std::min(level, member.known_level);
   std::random_device random;
   const auto id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
   const auto found = [&](std::optional<ClusterRecord>& record) {
     if (!record) record = ClusterRecord{.ack_disk = ack_disk};
-    if (record->id.empty()) record->id = id;
+    if (!record->id.empty()) return absl::OkStatus();
+    record->id = id;
+    record->level = std::max(record->level, level);
     return absl::OkStatus();
   };
   return ChangeRecord(etcd, found).status();

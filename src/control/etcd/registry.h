@@ -24,7 +24,8 @@ absl::StatusOr<ClusterRecord> ChangeRecord(
     Etcd& etcd, absl::FunctionRef<absl::Status(std::optional<ClusterRecord>&)> change);
 
 // Gives etcd's cluster a new id, unless it has one.
-absl::Status FoundCluster(Etcd& etcd, bool ack_disk);
+// It begins at that level, unless a node that has joined knows only a lower one.
+absl::Status FoundCluster(Etcd& etcd, bool ack_disk, uint32_t level);
 
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete = {});

@@ -54,6 +54,7 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
   std::unique_ptr<Membership> membership(new Membership(std::move(options)));
   std::optional<EtcdMaintenance>& maintenance = membership->maintenance_;
   const auto attempt = [&] {
+    membership->renewal_began_ = Now();
     absl::Status status = membership->Register();
     // Not sooner, as a node that is turned away has no business with this etcd.
     if (!maintenance && (status.ok() || TroubleOf(status) == EtcdTrouble::kFull)) {
@@ -131,7 +132,7 @@ absl::Status Membership::FoundUnlessAnotherDoes() {
     if (Now() < end) {
       SleepOpenToSignals();
     } else {
-      WEIR_TRY(FoundCluster(etcd_, options_.ack_disk));
+      WEIR_TRY(FoundCluster(etcd_, options_.ack_disk, options_.founding_level));
     }
     WEIR_TRY(Enrol());
   }
@@ -286,6 +287,7 @@ absl::Status Membership::Campaign() {
 }
 
 absl::Status Membership::Renew(Duration timeout) {
+  const Instant began = Now();
   const auto renewal = etcd_.RenewLease(lease_, timeout);
   WEIR_TRY(renewal.status());
   if (!renewal->alive) {
@@ -312,6 +314,7 @@ absl::Status Membership::Renew(Duration timeout) {
     campaigned_at_revision_ = renewal->revision;
   }
   revision_ = renewal->revision;
+  renewal_began_ = began;
   return absl::OkStatus();
 }
 
@@ -341,7 +344,8 @@ void Membership::Run() {
     if (status.ok()) {
       spdlog::info("in touch with etcd again");
     } else {
-      spdlog::warn("requests are not affected, but: {}", std::string(status.message()));
+      spdlog::warn("requests go on while most memory nodes answer, but: {}",
+                   std::string(status.message()));
     }
     last = status;
   }

@@ -34,6 +34,7 @@ class Membership {
     // How long etcd must hold no cluster before a memory node founds one. It may have lost a
     // cluster whose nodes still run, and they call within this time.
     Duration founding_pause = 6s;
+    uint32_t founding_level = kFirstLevel;
     // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
     std::function<uint32_t()> stored_level = [] { return kFirstLevel; };
     // Must make the process stop. It runs on the membership's thread.
@@ -55,6 +56,9 @@ class Membership {
   uint64_t start() const { return options_.member.start; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
   int64_t revision() const { return revision_; }
+  // When the last renewal that succeeded began. A later call of revision() is no older.
+  // Thread-safe.
+  Instant renewal_began() const { return renewal_began_; }
   // Soon gives up the planner's office, and leaves it to others for a while. Thread-safe.
   void Resign() { resigning_ = true; }
 
@@ -90,6 +94,7 @@ class Membership {
   Instant abstains_until_;
   std::atomic<bool> resigning_ = false;
   std::atomic<int64_t> revision_ = 1;
+  std::atomic<Instant> renewal_began_ = Instant::min();
   std::atomic<uint32_t> level_ = kFirstLevel;
   Latch stop_;
   std::thread thread_;

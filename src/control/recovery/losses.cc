@@ -15,6 +15,7 @@
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
+#include "protocol/topology/isolation.h"
 
 namespace weir::control {
 namespace {
@@ -24,6 +25,8 @@ constexpr Duration kGapPatience = 2s;
 // Within these, a memory node that runs has replaced a revoked lease, and a dead one's has run out.
 constexpr Duration kRegisteringTime = LeaseTime(Role::kMemory) / kRenewalsPerLease + 1s;
 constexpr Duration kExpiryTime = LeaseTime(Role::kMemory) + 3s;
+// By then a compute node that is cut off has stopped too, even if its clock is a little slow.
+constexpr Duration kQuietTime = std::max<Duration>(kRegisteringTime, Isolation::kPatience + 500ms);
 constexpr Duration kLookPause = 250ms;
 constexpr int kPlanCountMax = 100;
 // A survey takes the longer the more ranges there are, so it serves one more reopening for each so
@@ -147,11 +150,22 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("No range needs {} any more.", node));
 }
 
+// The memory nodes to give up, and the silent compute nodes that could serve from them.
+std::set<std::string> SilentNodesToShutOut(const Console& console) {
+  const Survey& survey = console.survey();
+  std::set<std::string> nodes =
+      SilentNodesToGiveUp(console.state(), survey, console.cluster_view());
+  if (nodes.empty() && Gaps(console.cluster_view()).empty()) return nodes;
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!survey.Answers(lane.lane_id.node)) nodes.insert(lane.lane_id.node);
+  }
+  return nodes;
+}
+
 // The silent nodes that a plan was made without.
 class Premise {
  public:
-  explicit Premise(const Console& console)
-      : given_up_(SilentNodesToGiveUp(console.state(), console.survey(), console.cluster_view())) {
+  explicit Premise(const Console& console) : given_up_(SilentNodesToShutOut(console)) {
     for (const auto& [node, answer] : console.survey().inventories) {
       if (answer.reply) answering_.insert(node);
     }
@@ -177,7 +191,8 @@ bool NeedsOnlyAnOwner(const Console& console, const wire::Take& take) {
 }
 
 std::string Consequences(const Reopening& reopening) {
-  const auto& [bounds, given_up, take, source, damage, bytes, sealed_above, cramped] = reopening;
+  const auto& [bounds, given_up, take, source, damage, bytes, sealed_above, cramped, disputed] =
+      reopening;
   std::string report;
   if (source == Reopening::Source::kBeforeSplit) {
     report += " Its keys go back to a copy from before it was split off.";
@@ -187,6 +202,8 @@ std::string Consequences(const Reopening& reopening) {
     report += " No copy of it was left, so it is empty.";
   }
   if (!damage.empty() && take->sole_copy) report += " Its only copy has a damaged file.";
+  if (!disputed.empty())
+    report += fmt::format(" Some of the keys {} may have wrong values.", disputed);
   if (!given_up.empty()) {
     report +=
         fmt::format(" It may have lost writes that only {} held.", fmt::join(given_up, " and "));
@@ -378,25 +395,32 @@ absl::Status RefusalIn(const std::vector<Reopening>& reopenings) {
   return absl::OkStatus();
 }
 
-// A node that is only cut off from this command may be part of a quorum that goes on serving.
-absl::Status AwaitEndOfLeases(Console& console, Instant began, Tell tell) {
-  for (bool told = false;; told = true) {
+// A node that is only cut off from this command may be part of a quorum that goes on serving, until
+// its owner finds itself isolated. No such owner has had a lease since `quiet_since`.
+absl::Status AwaitEndOfLeases(Console& console, Instant began, Instant& quiet_since, Tell tell) {
+  for (bool told = false, owner_had_lease = false;; told = true) {
+    const std::set<std::string> silent = SilentNodesToShutOut(console);
+    // The lease may have been revoked just before this look.
+    if (std::exchange(owner_had_lease, false)) quiet_since = console.surveyed_at();
     std::vector<std::string> leased;
-    bool may_register = false;
-    for (const auto& node :
-         SilentNodesToGiveUp(console.state(), console.survey(), console.cluster_view())) {
-      if (console.state().leases.contains(node)) leased.push_back(node);
-      may_register |= console.state().IsLost(node);
-    }
-    const Duration waited = console.surveyed_at() - began;
-    if (leased.empty() && (!may_register || waited > kRegisteringTime)) return absl::OkStatus();
-    if (waited > kExpiryTime) {
+    std::ranges::copy_if(silent, std::back_inserter(leased),
+                         [&](const auto& node) { return console.state().leases.contains(node); });
+    const auto is_memory = [&](const auto& node) {
+      return console.survey().inventories.contains(node);
+    };
+    owner_had_lease = !std::ranges::stable_partition(leased, is_memory).empty();
+    // A gap may have nodes that etcd does not list.
+    const bool may_be_served = !silent.empty() || !Gaps(console.cluster_view()).empty();
+    if (leased.empty() && (!may_be_served || console.surveyed_at() > quiet_since + kQuietTime))
+      return absl::OkStatus();
+    if (!leased.empty() && console.surveyed_at() > began + kExpiryTime) {
       return absl::FailedPreconditionError(
           fmt::format("etcd still hears from {}, which this command cannot reach; mend the "
                       "network, or stop each node that is to be given up",
                       fmt::join(leased, " and ")));
     }
-    if (!told) tell("Checking that the silent nodes no longer run, which takes some seconds.");
+    if (!told && !silent.empty())
+      tell("Checking that the silent nodes no longer run, which takes some seconds.");
     console.Pause(kLookPause);
     WEIR_TRY(console.Refresh());
   }
@@ -419,8 +443,9 @@ absl::Status VoidToken(Etcd& etcd, const std::string& node) {
 // Leaves the console with a look in which each node to be given up has neither a lease nor a token.
 absl::Status ShutOutSilentNodes(Console& console, Tell tell) {
   const Instant began = Now();
+  Instant quiet_since = began;
   for (std::set<std::string> voided;;) {
-    WEIR_TRY(AwaitEndOfLeases(console, began, tell));
+    WEIR_TRY(AwaitEndOfLeases(console, began, quiet_since, tell));
     if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
     const size_t count_before = voided.size();
     for (const auto& node :
@@ -476,7 +501,8 @@ absl::StatusOr<size_t> RefoundGaps(const Recovery& recovery, Console& console) {
     const std::string& local_dir = recovery.access.local_dir;
     if (!recovery.no_unlisted_nodes) return UnconfirmedGap(gap, console.survey(), local_dir);
     const std::vector<Reopening> reopenings =
-        PlanRefounding(gap, console.state(), console.survey(), console.cluster_view(), local_dir);
+        PlanRefounding(gap, console.state(), console.survey(), console.cluster_view(), local_dir,
+                       recovery.accept_disputed_keys);
     WEIR_TRY(CarryOut(recovery, console, reopenings));
     WEIR_TRY(RefusalIn(reopenings));
     ++count;
@@ -496,9 +522,9 @@ absl::Status ReopenAll(const Recovery& recovery, Console& console) {
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
     WEIR_TRY(ShutOutSilentNodes(console, recovery.tell));
-    const std::vector<Reopening> reopenings =
-        PlanReopenings(console.state(), console.survey(), console.cluster_view(),
-                       recovery.access.local_dir, recovery.no_unlisted_nodes);
+    const std::vector<Reopening> reopenings = PlanReopenings(
+        console.state(), console.survey(), console.cluster_view(), recovery.access.local_dir,
+        recovery.no_unlisted_nodes, recovery.accept_disputed_keys);
     WEIR_TRY(CarryOut(recovery, console, reopenings));
     const size_t waiting =
         std::ranges::count_if(reopenings, [](const Reopening& one) { return !one.take.ok(); });

@@ -15,6 +15,8 @@ struct Recovery {
   const Access& access;
   // The operator's word that no node which etcd has forgotten will come back.
   bool no_unlisted_nodes = false;
+  // That a copy may be taken although it differed from its peers, and was not found to be right.
+  bool accept_disputed_keys = false;
   // Told of each range before it is touched, since an interruption would not undo that.
   Tell announce;
   Tell tell;

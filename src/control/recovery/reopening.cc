@@ -67,6 +67,7 @@ struct Look {
   const ClusterView& cluster_view;
   const std::string& local_dir;
   bool may_start_empty = true;
+  bool may_take_disputed = true;
   Epoch epoch = LeapingEpoch(state, survey, cluster_view);
   std::vector<Bounds> gaps = Gaps(cluster_view);
   std::vector<quorum::NodeCopy> copies_by_end = CopiesByEnd(survey);
@@ -100,6 +101,18 @@ Names Unheard(const Closure& closure) {
   return nodes;
 }
 
+std::string DisputedKeys(const quorum::Part& part) {
+  if (part.latest == nullptr) return "";
+  Names descriptions;
+  for (const Bounds& disputed : part.latest->summary->credence.disputed) {
+    const Bounds keys = disputed.Intersect(part.keys);
+    if (!keys.empty()) descriptions.push_back(Describe(keys));
+  }
+  // Its comparison ended at the first page that was wrong.
+  if (part.latest->summary->credence.outvoted) descriptions = {Describe(part.keys)};
+  return fmt::format("{}", fmt::join(descriptions, " and "));
+}
+
 absl::Status CheckSource(const Look& look, const RangeView& view, const Closure& closure,
                          const quorum::Part& part) {
   if (part.latest == nullptr) {
@@ -113,6 +126,15 @@ absl::Status CheckSource(const Look& look, const RangeView& view, const Closure&
         fmt::format("its latest copy, on {0}, cannot be read: {1}. Mend that and restart {0}. Or "
                     "give up the copy: stop the node, and declare it lost",
                     part.latest->node, part.latest->trouble));
+  }
+  // Its clones would agree with it, which ends the dispute.
+  if (const std::string keys = DisputedKeys(part); !keys.empty() && !look.may_take_disputed) {
+    return absl::FailedPreconditionError(fmt::format(
+        "its latest copy, on {0}, differed from the others, and may be wrong about the keys {1}. "
+        "Bring back another copy. Or give up this one: stop {0}, and declare it lost. Or take it, "
+        "and then check those keys: {2}",
+        part.latest->node, keys,
+        Command("recover --accept-loss --accept-disputed-keys", look.local_dir)));
   }
   if (view.HasCopy() && quorum::KeysOf(*view.BestCopy()).Contains(part.keys.start)) {
     return CheckLost(look, closure.elsewhere, "it may have moved on from the copies that answer",
@@ -150,19 +172,19 @@ uint64_t BytesOf(const quorum::Part& part) {
 }
 
 // Fills up the take's replicas: with old members that have room, then with other nodes that have,
-// and only then with those that seem to lack it, as sizes are estimates. Old members whose disks
-// hang or have failed come last. One that does not answer may stand in for the third.
+// and only then with those that seem to lack it, as sizes are estimates. One that could not
+// promise, as it does not answer or its disk hangs or has failed, may only stand in for the third.
 absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64_t bytes,
                    wire::Take& take) {
   Names& replicas = take.range.replicas;
   // No node holds any of it, as the old copies stay until the new ones are whole.
   RangeView view{.route = {{.id = take.range.id, .replicas = old.route.range.replicas}},
                  .bytes_if_plain = bytes};
-  const auto add_old_members = [&](bool even_cramped, bool even_troubled = false) {
+  const auto add_old_members = [&](bool even_cramped) {
     for (const std::string& node : old.route.range.replicas) {
       if (replicas.size() == kReplicaCount || Has(replicas, node) || Has(absent, node)) continue;
       if (!even_cramped && IsCramped(look, node, bytes)) continue;
-      if (!even_troubled && HasDiskTrouble(look, node)) continue;
+      if (HasDiskTrouble(look, node)) continue;
       replicas.push_back(node);
       // Otherwise it gets the room back for the next range.
       if (!old.replicas.contains(node)) look.placement.Add(view, node);
@@ -175,17 +197,19 @@ absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64
       replicas.push_back(std::move(node));
     }
   };
-  add_old_members(/*even_cramped=*/!take.found, /*even_troubled=*/!take.found);
+  add_old_members(/*even_cramped=*/!take.found);
   add_others();
   add_old_members(/*even_cramped=*/true);
   view.bytes_if_plain = std::min(bytes, old.bytes());
   add_others();
-  add_old_members(/*even_cramped=*/true, /*even_troubled=*/true);
   if (replicas.size() == kReplicaCount) return absl::OkStatus();
 
   Names stand_ins = absent;
   for (const auto& [name, member] : look.state.members) {
     if (member.role == Role::kMemory && !look.survey.Answers(name)) stand_ins.push_back(name);
+  }
+  for (const auto& [name, answer] : look.survey.inventories) {
+    if (HasDiskTrouble(look, name)) stand_ins.push_back(name);
   }
   std::erase_if(stand_ins, [&](const std::string& node) { return Has(replicas, node); });
   if (replicas.size() + 1 < kReplicaCount || stand_ins.empty()) {
@@ -320,6 +344,7 @@ void PlanParts(Look& look, const RangeView& view, const Bounds& keys, const Clos
     Reopening& added = reopenings.emplace_back(
         Reopening{part.keys, given_up, std::move(take), SourceOf(view, part),
                   part.latest != nullptr ? part.latest->summary->damage : "", BytesOf(part)});
+    added.disputed = DisputedKeys(part);
     if (added.take.ok()) added.cramped = CrampedReplicas(look.survey, *added.take, added.bytes);
   }
   reopenings.back().sealed_above = SealedAbove(look, keys.end);
@@ -413,8 +438,8 @@ std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Surve
 
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const ClusterView& cluster_view, const std::string& local_dir,
-                                      bool may_start_empty) {
-  Look look{state, survey, cluster_view, local_dir, may_start_empty};
+                                      bool may_start_empty, bool may_take_disputed) {
+  Look look{state, survey, cluster_view, local_dir, may_start_empty, may_take_disputed};
   std::vector<Reopening> reopenings;
   for (const RangeView& view : cluster_view.ranges) {
     const std::optional<Closure> closure = WhyClosed(view, state, survey);
@@ -476,9 +501,9 @@ std::vector<Bounds> AbandonedGaps(const ClusterState& state, const Survey& surve
 
 std::vector<Reopening> PlanRefounding(const Bounds& gap, const ClusterState& state,
                                       const Survey& survey, const ClusterView& cluster_view,
-                                      const std::string& local_dir) {
+                                      const std::string& local_dir, bool may_take_disputed) {
   std::vector<Reopening> reopenings;
-  Look look{state, survey, cluster_view, local_dir};
+  Look look{state, survey, cluster_view, local_dir, /*may_start_empty=*/true, may_take_disputed};
   PlanParts(look, {.route = {{.bounds = gap}}}, gap, {}, {}, reopenings);
   return reopenings;
 }

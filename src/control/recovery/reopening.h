@@ -31,13 +31,14 @@ struct Reopening {
   // The replicas that seem to lack room for it. The source is one anyway, and the others for want
   // of better nodes.
   std::vector<std::string> cramped;
+  std::string disputed;  // Describes the source's disputed keys among these; empty if it has none.
 };
 
 // For the closed keys, in the order in which to carry them out. One above a gap waits until that is
 // filled. `local_dir` is for the commands that errors name.
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const ClusterView& cluster_view, const std::string& local_dir,
-                                      bool may_start_empty = true);
+                                      bool may_start_empty = true, bool may_take_disputed = true);
 
 // The silent nodes whose writes a recovery would give up now, in closed ranges or in gaps.
 std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Survey& survey,
@@ -84,6 +85,6 @@ std::vector<Bounds> AbandonedGaps(const ClusterState& state, const Survey& surve
 // Like PlanReopenings(), for an abandoned gap.
 std::vector<Reopening> PlanRefounding(const Bounds& gap, const ClusterState& state,
                                       const Survey& survey, const ClusterView& cluster_view,
-                                      const std::string& local_dir);
+                                      const std::string& local_dir, bool may_take_disputed = true);
 
 }  // namespace weir::control

@@ -97,6 +97,31 @@ TEST_F(ReopeningTest, AMemberWhoseDiskHangsGivesWayToASoundNode) {
   EXPECT_THAT(FirstTake().range.replicas, testing::ElementsAre("m1", "m2", "m3"));
 }
 
+TEST_F(ReopeningTest, AMemberWhoseDiskHangsIsNotWaitedFor) {
+  survey.inventories["m0"].reply->disk_trouble = "hangs";
+  EXPECT_THAT(FirstTake().range.replicas, testing::ElementsAre("m1", "m2", "m0"));
+  EXPECT_THAT(FirstTake().absent, testing::ElementsAre("m0"));
+}
+
+TEST_F(ReopeningTest, ACopyThatDifferedIsTakenOnlyOnTheOperatorsWord) {
+  const auto plan = [&](bool may_take_disputed) {
+    return PlanReopenings(state, survey, ClusterView::Draw(state, survey), "",
+                          /*may_start_empty=*/true, may_take_disputed)
+        .at(0);
+  };
+  wire::ReplicaSummary& copy = survey.inventories["m0"].reply->replicas.emplace_back(
+      wire::ReplicaSummary{.route = state.routes[1], .credence = {.disputed = {{"b", "c"}}}});
+  EXPECT_THAT(plan(false).take.status().message(), testing::HasSubstr(R"(from "b" to "c")"));
+  EXPECT_EQ(plan(true).take.value().donor, "m0");
+  EXPECT_EQ(plan(true).disputed, R"(from "b" to "c")");
+  copy.credence.outvoted = true;
+  EXPECT_THAT(plan(false).take.status().message(), testing::HasSubstr("from the start to the end"));
+  // Of two that are equally late, the undisputed one is taken.
+  copy.credence.outvoted = false;
+  survey.inventories["m1"].reply->replicas.push_back({state.routes[1]});
+  EXPECT_EQ(plan(false).take.value().donor, "m1");
+}
+
 TEST_F(ReopeningTest, ALostNodeThatIsNoMemberStandsInForTheThird) {
   state.routes[1].range.replicas = {"m0", "m1"};
   survey.inventories.erase("m2");

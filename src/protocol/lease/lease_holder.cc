@@ -176,6 +176,7 @@ void LeaseHolder::DoBackgroundTasks() {
     if (link.answered && link.echoes_owed > 1) SetAnswered(link, false);
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
   }
+  CountEchoes();
   WithholdStrandedClaims();
   ChooseWatchers();
   for (auto& [node, link] : links_) {
@@ -193,14 +194,22 @@ void LeaseHolder::DoBackgroundTasks() {
   }
 }
 
-// An owner that has lost most of a range's replicas must not keep the rest from offering it to a
-// node that reaches more. One that comes back gets the claim as ever, since this node may be the
-// only one to know how far the log had committed.
+void LeaseHolder::CountEchoes() {
+  std::vector<Instant> times;
+  for (const auto& [node, link] : links_) {
+    if (!directory_.IsLost(node)) times.push_back(link.echoed_at);
+  }
+  directory_.isolation().HearMemoryNodes(std::move(times));
+}
+
+// An owner that is isolated, or has lost most of a range's replicas, must not keep the rest from
+// offering it to a node that reaches more. One that comes back gets the claim as ever, since this
+// node may be the only one to know how far the log had committed.
 void LeaseHolder::WithholdStrandedClaims() {
   std::erase_if(replicas_, [&](const auto& range) { return claims_.Find(range.first) == nullptr; });
   for (const auto& [range, nodes] : replicas_) {
     const wire::Claim& claim = *claims_.Find(range);
-    const bool stranded = !MostAreIn(nodes, in_touch_);
+    const bool stranded = IsIsolated() || !MostAreIn(nodes, in_touch_);
     for (const std::string& node : nodes) {
       Link& link = LinkTo(node);
       if (!stranded) {
@@ -279,6 +288,7 @@ void LeaseHolder::Dial(Link& link) {
       loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease, 0, link.node}),
       rpc::Channel::Role::kAsks, link);
   link.echoes_owed = 0;
+  link.echo_questions.clear();
   link.withheld.clear();
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
   for (const auto& [place, claim] : claims_.all()) link.Send(claim);
@@ -294,6 +304,7 @@ void LeaseHolder::Beat(Link& link, bool wants_echo) {
   }
   if (!wants_echo) return;
   link.asked_at = loop_.now();
+  link.echo_questions.push_back(link.asked_at);
   if (link.echoes_owed++ == 0 && link.answered) link.silent_since = loop_.now();
 }
 
@@ -327,6 +338,12 @@ void LeaseHolder::SendPostponedClaims() {
 }
 
 void LeaseHolder::Handle(Link& link, const wire::Echo& /*echo*/) {
+  if (!link.echo_questions.empty()) {
+    link.echoed_at = link.echo_questions.front();
+    link.echo_questions.pop_front();
+    // Otherwise the next background task is soon enough.
+    if (directory_.isolation().HoldsAt(loop_.now() + 2 * wire::kSlowBeatPeriod)) CountEchoes();
+  }
   link.echoes_owed = 0;
   if (link.answered) return;
   link.silent_since ? link.regain_timer.Within(kRegainDelay) : Regain(link);
@@ -378,6 +395,7 @@ void LeaseHolder::TellRivals(const Route& route) {
 
 // One replica's word is not enough: it may be the one that is cut off.
 void LeaseHolder::Handle(Link& link, const wire::Vacancy& vacancy) {
+  if (IsIsolated()) return;
   const RangeId id = vacancy.range.id;
   const wire::Claim* claim = claims_.Find(id);
   if (claim != nullptr && claim->epoch > vacancy.promised) return;

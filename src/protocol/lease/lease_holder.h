@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -81,7 +82,9 @@ class LeaseHolder {
     size_t echoes_owed = 0;
     Instant heard_at;
     Instant next_dial;
-    Instant asked_at;  // For an echo, last.
+    Instant asked_at;                    // For an echo, last.
+    std::deque<Instant> echo_questions;  // The open ones on this connection.
+    Instant echoed_at = Instant::min();  // When the last answered one was asked.
     Instant used_until;
     bool watches = false;
     bool stands_by = false;  // As a witness, for when the watchers are late.
@@ -120,6 +123,8 @@ class LeaseHolder {
   void SetAnswered(Link& link, bool answered);
   void Regain(Link& link);
   void DoBackgroundTasks();
+  void CountEchoes();
+  bool IsIsolated() { return directory_.isolation().HoldsAt(loop_.now()); }
   void ChooseWatchers();
   void WithholdStrandedClaims();
   // The memory node that passes new routes on: the first that was heard from just now.

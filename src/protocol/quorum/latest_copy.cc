@@ -19,7 +19,7 @@ const std::string& JoinEndOf(const wire::ReplicaSummary& copy) {
 
 auto OrderOfLogs(const NodeCopy& copy) {
   return std::tuple(RankOf(*copy.summary), copy.trouble.empty(), !copy.summary->credence.outvoted,
-                    copy.summary->damage.empty());
+                    copy.summary->credence.disputed.empty(), copy.summary->damage.empty());
 }
 
 // A key passes to another range by a join or a recovery, which raises `joined`, or by a split,

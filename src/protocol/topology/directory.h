@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/base/level.h"
+#include "protocol/topology/isolation.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route_map.h"
 
@@ -136,6 +137,8 @@ class Directory {
     return lost_.contains(node);
   }
 
+  Isolation& isolation() { return isolation_; }
+
   std::optional<Route> Find(std::string_view key) const {
     const std::lock_guard lock(mutex_);
     return Copy(routes_.Find(key));
@@ -151,6 +154,7 @@ class Directory {
     return entry ? std::optional(*entry) : std::nullopt;
   }
 
+  Isolation isolation_;
   mutable std::mutex mutex_;
   std::map<std::string, std::string> addresses_;
   std::map<std::string, std::string> zones_;

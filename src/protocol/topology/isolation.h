@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "common/base/types.h"
+
+namespace weir {
+
+// A compute node is isolated once it has heard for some time neither from etcd nor from most memory
+// nodes. A recovery may then have given up the copies that it still reaches, so it serves nothing.
+// Each time is that of the question, so an answer that was held up proves no more. Thread-safe.
+class Isolation {
+ public:
+  // A recovery waits for longer.
+  static constexpr Duration kPatience = 4500ms;
+
+  // The node has learnt all that etcd held then. One that is never told this is never isolated.
+  void HearEtcd(Instant at) { etcd_until_ = at + kPatience; }
+
+  // One for each memory node that is not declared lost.
+  void HearMemoryNodes(std::vector<Instant> times) {
+    std::ranges::sort(times, std::greater());
+    nodes_until_ = times.empty() ? Instant::min() : times[times.size() / 2] + kPatience;
+  }
+
+  bool HoldsAt(Instant now) const { return now > nodes_until_.load() && now > etcd_until_.load(); }
+
+ private:
+  std::atomic<Instant> etcd_until_ = Instant::max();
+  std::atomic<Instant> nodes_until_ = Instant::min();
+};
+
+}  // namespace weir
