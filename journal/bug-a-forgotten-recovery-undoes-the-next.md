@@ -7,28 +7,21 @@ first recovery returned, their data replaced those writes.
 
 **Cause.** A recovery leapt from the highest epoch that it could see. Nothing that answered knew of the first leap, so the second was no higher.
 
-**Fix.** It leaps from the wall clock if that is higher: each second since 2025 counts as one leap. Epochs have 64 bits, and stay below 2^53 until 2042.
+**Failed attempts.** The first fix leapt from the wall clock if that was higher, each second since 2025 counting as one leap. A clock that read earlier than at the first recovery still undid the second. With right clocks, the first one's writes were freed unasked.
+It was then held that only a clock can order the two. But they need no order.
 
-**Failed attempts.** None.
+**Fix.** A developer (a model) gave the cluster a **lineage**: the set of its recoveries, each with a random draw. It is in etcd's record, in every node's memory and on the memory nodes' disks. A recovery waits until its nodes have saved it.
+A node joins only if its lineage includes etcd's, or the reverse. Otherwise it refuses before it opens its copies, and names the [three ways out](../docs/failures.md#rival-histories). A running node stops.
 
-**Cost.** Epochs of reopened ranges have 16 digits, and take a few more bytes in messages.
+An earlier design gave each range a lineage. That would have changed five formats, and every rule that compares epochs. A node that is kept out as a whole needs none of that.
 
-**What stays open, and why.** The same happens if the clock of the second command reads earlier than that of the first did. The two recoveries share no node and no etcd, so nothing but a clock can tell
-which came later.
+**Cost.** Two histories are rivals even if their recoveries reopened other keys, or nothing in the end. The operator must then merge them. Each node has one more thread, which asks etcd three times in about 5 s.
+A recovery needs its memory nodes to reach etcd. Epochs of reopened ranges have 16 digits, as the clock still orders merged histories.
 
-**A design that needs no order (not built).** Two histories of which neither descends from the other can both be kept.
+**What stays open** (read, not run).
 
-1. Each recovery draws a random id. A range's **lineage** is the set of recoveries that it descends from or that an operator gave up for it. A split copies it, and a join keeps it for each part's keys.
-2. A range replaces another only if its lineage includes the other's. A plan includes that of every copy, route and order that it saw for those keys.
-3. If neither includes the other, they are rivals. Neither is freed, and one that is not being served stays closed. The status names both.
-4. The operator names the one to keep. That is one more recovery, whose lineage includes both.
+- Recoveries from before level 2, or by an older program, have no record. The clock orders those.
+- The check is at etcd, not between nodes. A rival node that never stopped, and was cut off all the while, may reach other nodes before it reaches etcd. If they know each other's addresses, epochs decide as before. The handshake would have to carry the lineage.
+- A node that takes a copy while it has never reached etcd since a recovery lacks that recovery.
 
-The lineage must be in the log, the range state, removal marks, routes and recovery orders, so each of those formats changes. Ranges that were reopened before have none, and keep the order of their epochs.
-All that compares `joined` or epochs across ranges must use it: `successor_range.h`, `RouteMap::Learn`, `RecoveryOrders::GiveUp`, `quorum::LatestCopy`, `quorum::Freeing` and the cluster view.
-Barring only the take-over would not do, as a rival's route with a higher epoch would still hide the served one from clients.
-A recovery that keeps its range's id needs the check at the fence too.
-
-The ancestor's id alone is too little: the test's first history has two recoveries, and only the last one's copies are left.
-
-**Tests.** `test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next` in `tests/test_stale_recoveries.py`, and `ALaterPlanLeapsFurtherThoughNothingTellsOfTheEarlier`.
-`tests/test_open_recovery_clock.py` shows the open part, and is expected to fail.
+**Tests.** `tests/test_rival_histories.py`, `LineageTest`, `APlanLeapsAboveTheLineage` and `TheLineageOutlastsDamageToOneCopyAndIsNotGuessed`.

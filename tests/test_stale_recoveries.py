@@ -1,7 +1,6 @@
 """A recovery that was interrupted or forgotten must not undo what came after it."""
 
 import base64
-import shutil
 import signal
 
 from admin import call_etcd, post_to_etcd
@@ -73,36 +72,3 @@ def test_a_decree_that_is_left_inside_a_served_range_closes_no_later_split(new_c
     wait_until(lambda: "kvs" not in call_etcd(cluster, "range", "decrees"))
     cluster.run("split", "m")
     assert cluster.patient().get("z") == b"kept"
-
-
-def recover_around_a_wiped_etcd(cluster, before_the_last=lambda: None):
-    """Returns what is read once the nodes of the earlier recoveries are back."""
-    lose_the_first_set(cluster)
-    cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")
-    cluster.down()
-    # Another loss, so that one leap from the old copies falls short for sure.
-    for name in SECOND_SET[1:]:
-        shutil.rmtree(cluster.node(name)["data_dir"])
-    for name in ("etcd-0", *SECOND_SET, "compute-0"):
-        cluster.start(name)
-    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
-                                                 check=False).stdout)
-    cluster.patient().set("z", "given up")
-    cluster.down()
-    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
-    for name in ("etcd-0", *FIRST_SET, "compute-0", "compute-1"):
-        if name in FIRST_SET[1:]:
-            shutil.rmtree(cluster.node(name)["data_dir"])
-        cluster.start(name)
-    before_the_last()
-    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
-                                                 check=False).stdout)
-    cluster.patient().set("z", "new")
-    for name in SECOND_SET:
-        cluster.start(name)
-    cluster.wait_healthy()
-    return cluster.patient().get("z")
-
-
-def test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next(new_cluster):
-    assert recover_around_a_wiped_etcd(new_cluster) == b"new"

@@ -386,4 +386,10 @@ void Etcd::Interrupt() {
   for (const auto& client : clients_) (*client)->stop();
 }
 
+void Etcd::InterruptUntil(Latch& stopped) {
+  do {
+    Interrupt();
+  } while (!stopped.WaitFor(10ms));
+}
+
 }  // namespace weir::control

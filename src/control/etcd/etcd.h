@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/latch.h"
 #include "common/base/types.h"
 #include "control/etcd/etcd_endpoints.h"
 
@@ -90,6 +91,8 @@ class Etcd {
 
   // Breaks the connection of the call under way, if there is one.
   void Interrupt();
+  // Again and again, as one interruption could come just before a watch begins.
+  void InterruptUntil(Latch& stopped);
 
   const std::vector<std::string>& endpoints() const { return endpoints_; }
   // As of the last answer. It changes when etcd elects a leader.

@@ -17,10 +17,7 @@ Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener)
 
 Mirror::~Mirror() {
   stop_.Open();
-  // One interruption could come just before a watch begins.
-  do {
-    etcd_.Interrupt();
-  } while (!stopped_.WaitFor(10ms));
+  etcd_.InterruptUntil(stopped_);
   thread_.join();
 }
 

@@ -67,12 +67,18 @@ Descriptor ParseDescriptor(const json& value) {
           value.value("joined", Epoch{0})};
 }
 
+json ToJson(const RecoveryId& recovery) {
+  return {{"epoch", recovery.epoch}, {"draw", recovery.draw}};
+}
+
 ClusterRecord ParseRecord(const json& value) {
   ClusterRecord record{.id = value.at("id"),
                        .ack_disk = value.at("ack") == AckName(true),
                        .formed = value.at("state") != "forming",
                        .level = value.value("level", kFirstLevel)};
   if (value.contains("first_range")) record.first_range = ParseDescriptor(value["first_range"]);
+  for (const json& recovery : value.value("lineage", json::array()))
+    record.lineage.insert(RecoveryId{recovery.at("epoch"), recovery.at("draw")});
   return record;
 }
 
@@ -152,6 +158,7 @@ std::string MemberKey(const std::string& name) { return kMemberPrefix + name; }
 std::string LiveKey(const std::string& name) { return kLivePrefix + name; }
 std::string DrainKey(const std::string& name) { return kDrainPrefix + name; }
 std::string JournalKey(const std::string& name) { return kKeyPrefix + "journals/" + name; }
+std::string LineageKey(const std::string& name) { return kKeyPrefix + "lineages/" + name; }
 std::string RouteKey(RangeId range) { return kRoutePrefix + RangeName(range); }
 std::string RecoveryOrderKey(const Bounds& bounds) {
   return kRecoveryOrderPrefix + Hex(bounds.start) + "-" + Hex(bounds.end);
@@ -164,6 +171,7 @@ std::string ToValue(const ClusterRecord& record) {
                 {"state", record.formed ? "formed" : "forming"},
                 {"level", record.level}};
   if (record.first_range) value["first_range"] = ToJson(*record.first_range);
+  for (const RecoveryId& recovery : record.lineage) value["lineage"].push_back(ToJson(recovery));
   return Versioned(value);
 }
 
@@ -197,6 +205,7 @@ std::string ToValue(const Member& member) {
 }
 
 std::string ToValue(const Route& route) { return Versioned(ToJson(route)); }
+std::string ToValue(const RecoveryId& recovery) { return Versioned(ToJson(recovery)); }
 std::string RecoveryOrderValue(Epoch epoch) { return Versioned({{"epoch", epoch}}); }
 std::string FeedValue(const std::string& disks) { return Versioned({{"disks", disks}}); }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/base/level.h"
+#include "control/etcd/lineage.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route.h"
 
@@ -52,6 +53,7 @@ struct ClusterRecord {
   // From now on the key space has a history, and no range is ever created from nothing.
   bool formed = false;
   uint32_t level = kFirstLevel;
+  Lineage lineage;
 };
 
 // All of Weir's keys in etcd at one revision.
@@ -94,6 +96,7 @@ std::string MemberKey(const std::string& name);
 std::string LiveKey(const std::string& name);
 std::string DrainKey(const std::string& name);
 std::string JournalKey(const std::string& name);
+std::string LineageKey(const std::string& name);
 std::string RouteKey(RangeId range);
 std::string RecoveryOrderKey(const Bounds& bounds);
 std::string AssignmentKey(std::string_view key);
@@ -104,6 +107,7 @@ nlohmann::json ToJson(const Route& route);
 std::string ToValue(const ClusterRecord& record);
 std::string ToValue(const Member& member);
 std::string ToValue(const Route& route);
+std::string ToValue(const RecoveryId& recovery);
 std::string RecoveryOrderValue(Epoch epoch);
 std::string FeedValue(const std::string& disks);
 // The value of the keys that only name a node: liveness, the planner, assignments and drains.

@@ -79,12 +79,15 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
   }
   WEIR_TRY(status);
   membership->joined_id_ = membership->options_.cluster_id;
+  membership->options_.may_merge = false;
+  membership->lineage_keeper_.Start(membership->options_.on_replaced);
   membership->thread_ = std::thread(&Membership::Run, membership.get());
   return membership;
 }
 
 Membership::~Membership() {
   stop_.Open();
+  lineage_keeper_.Stop();
   if (thread_.joinable()) thread_.join();
   if (lease_ != 0) Leave().IgnoreError();
 }
@@ -116,6 +119,7 @@ absl::Status Membership::Enrol() {
   WEIR_TRY(record.status());
   options_.cluster_id = record->id;
   level_ = record->level;
+  lineage_keeper_.Learn(*record);
   if (lease_ == 0) record_was_lost_ = record->formed && !record->first_range;
   const bool differs = record->ack_disk != options_.ack_disk;
   if (!std::exchange(ack_differs_, differs) && differs) {
@@ -162,6 +166,7 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
         "{}, but etcd holds {}{}",
         Printable(own_id), Printable(record->id), record->formed ? "" : kFoundedByMistake));
   }
+  WEIR_TRY(lineage_keeper_.AddTo(*record, options_.may_merge));
   record->level = std::max(record->level, options_.stored_level());
   return CheckLevel(record->level);
 }

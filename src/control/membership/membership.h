@@ -8,6 +8,7 @@
 #include "control/etcd/etcd.h"
 #include "control/etcd/etcd_maintenance.h"
 #include "control/etcd/records.h"
+#include "control/membership/lineage_keeper.h"
 
 namespace weir::control {
 
@@ -37,7 +38,11 @@ class Membership {
     uint32_t founding_level = kFirstLevel;
     // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
     std::function<uint32_t()> stored_level = [] { return kFirstLevel; };
-    // Must make the process stop. It runs on the membership's thread.
+    // That of the node's data, and whether it may be merged with a rival's as the node joins.
+    Lineage lineage;
+    bool may_merge = false;
+    // Must make the process stop, as a later process has its name, or a rival history its etcd. It
+    // runs on any thread.
     std::function<void()> on_replaced = [] {};
   };
 
@@ -52,6 +57,7 @@ class Membership {
   bool record_was_lost() const { return record_was_lost_; }
   // The cluster's, as of the last registration. Thread-safe.
   uint32_t level() const { return level_; }
+  LineageKeeper& lineage_keeper() { return lineage_keeper_; }
   // See Member::start.
   uint64_t start() const { return options_.member.start; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
@@ -82,6 +88,7 @@ class Membership {
   Options options_;
   std::string joined_id_;
   Etcd etcd_;
+  LineageKeeper lineage_keeper_{options_.etcd_endpoints, options_.member.name, options_.lineage};
   std::optional<EtcdMaintenance> maintenance_;
   bool record_was_lost_ = false;
   bool replaced_ = false;

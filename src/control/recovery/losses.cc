@@ -10,6 +10,7 @@
 #include "control/admin/console.h"
 #include "control/etcd/registry.h"
 #include "control/membership/membership.h"
+#include "control/recovery/lineage_record.h"
 #include "control/recovery/reopening.h"
 #include "control/recovery/spot_check.h"
 #include "control/view/closure.h"
@@ -377,6 +378,7 @@ absl::Status CarryOut(const Recovery& recovery, Console& console,
                       std::vector<Reopening> reopenings) {
   const Premise premise(console);
   std::erase_if(reopenings, [](const Reopening& reopening) { return !reopening.take.ok(); });
+  WEIR_TRY(RecordInLineage(console, reopenings));
   for (std::span<const Reopening> rest(reopenings); !rest.empty();) {
     WEIR_TRY(console.Refresh());
     std::deque<Order> batch =

@@ -37,6 +37,12 @@ TEST_F(RecoveryOrdersTest, AnUnfinishedOneClosesItsRangeAndIsLeaptOver) {
   EXPECT_TRUE(Plan().empty());
 }
 
+TEST_F(RecoveryOrdersTest, APlanLeapsAboveTheLineage) {
+  Note({}, RecoveryOrderValue(kEpochLeap));
+  state.record = {.lineage = {{7 * kEpochLeap}}};
+  EXPECT_EQ(Plan().at(0).take.value().epoch, 8 * kEpochLeap);
+}
+
 TEST_F(RecoveryOrdersTest, ALaterPlanLeapsFurtherThoughNothingTellsOfTheEarlier) {
   Note({}, RecoveryOrderValue(kEpochLeap));
   survey.wall_time = 1'800'000'000s;

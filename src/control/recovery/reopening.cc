@@ -29,8 +29,8 @@ std::vector<quorum::NodeCopy> CopiesOf(const Bounds& keys, const Survey& survey)
   return copies;
 }
 
-// Above that of any range that may have had the same keys. Nothing but the clock tells of a
-// recovery that etcd has forgotten and whose nodes are away, so each second counts as one leap.
+// Above that of any range that may have had the same keys. Each second counts as one leap, for
+// the sake of unseen recoveries that are in no lineage, or whose history is merged with this one.
 Epoch LeapingEpoch(const ClusterState& state, const Survey& survey,
                    const ClusterView& cluster_view) {
   // 2025, which keeps epochs exact in JSON readers that use doubles.
@@ -40,6 +40,8 @@ Epoch LeapingEpoch(const ClusterState& state, const Survey& survey,
   for (const RangeView& view : cluster_view.ranges) highest = std::max(highest, view.route.epoch);
   for (const auto& [bounds, epoch] : state.recovery_orders.epochs())
     highest = std::max(highest, epoch);
+  if (state.record && !state.record->lineage.empty())
+    highest = std::max(highest, state.record->lineage.rbegin()->epoch);
   // The cluster view leaves out obsolete ranges, whose copies would make the recovery order expire.
   for (const auto& [node, inventory] : survey.inventories) {
     if (!inventory.reply) continue;

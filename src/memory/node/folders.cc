@@ -12,6 +12,7 @@
 #include "memory/node/journal_mark.h"
 #include "memory/node/migration.h"
 #include "memory/node/reserve.h"
+#include "memory/node/stored_lineage.h"
 
 namespace weir::node {
 namespace {
@@ -48,6 +49,11 @@ absl::StatusOr<Folders> Folders::Open(const std::string& data_dir, const std::st
   WEIR_TRY(verdict.status());
   folders.verdict_ = *verdict;
   folders.pair_id_ = folders.ChoosePairId();
+  if (const OpenHalf& files = folders.files_; files.disk) {
+    absl::StatusOr<control::Lineage> lineage = LoadLineage(*files.disk, files.found.path);
+    WEIR_TRY(lineage.status());
+    folders.lineage_ = *std::move(lineage);
+  }
   for (const Root& root : folders.roots_) {
     if (root.version == 0) WEIR_TRY(ProveUsable(*root.disk, root.path));
   }
@@ -78,8 +84,9 @@ absl::Status Folders::AddRoot(const std::string& path) {
   if (!IsUnreadable(block.status())) WEIR_TRY(block.status());
   auto names = (*disk)->List();
   WEIR_TRY(names.status());
-  std::erase_if(*names,
-                [](const auto& name) { return name != kReplacedFile && name != kMatchFile; });
+  std::erase_if(*names, [](const auto& name) {
+    return name != kReplacedFile && name != kMatchFile && name != control::kMergeFile;
+  });
   roots_.push_back({path, *std::move(disk), block.ok() ? block->version : uint8_t{0}, *names});
   return absl::OkStatus();
 }
@@ -221,6 +228,16 @@ absl::Status Folders::RaiseLevel(uint32_t level) {
   }
   shared_->level = level;
   return absl::OkStatus();
+}
+
+bool Folders::may_merge() const {
+  return std::ranges::count(roots_.front().notes, control::kMergeFile) > 0;
+}
+
+absl::Status Folders::SaveLineage(const control::Lineage& lineage) {
+  WEIR_TRY(CheckPresent());
+  WEIR_TRY(RaiseLevel(control::kLineageLevel));
+  return StoreLineage(*files_.disk, lineage);
 }
 
 absl::Status Folders::CheckPresent() const {

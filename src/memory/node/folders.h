@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include "control/etcd/lineage.h"
 #include "memory/node/folder_verdict.h"
 
 namespace weir::node {
@@ -28,6 +29,12 @@ class Folders {
   // After Adopt(). A program that lacks the level then refuses the folders. Both are thread-safe.
   absl::Status RaiseLevel(uint32_t level);
   uint32_t level() const { return shared_->level; }
+
+  // As Open() found them.
+  const control::Lineage& lineage() const { return lineage_; }
+  bool may_merge() const;
+  // After Adopt(), and from one thread at a time.
+  absl::Status SaveLineage(const control::Lineage& lineage);
 
   // Fails once a half has been deleted or emptied. Thread-safe.
   absl::Status CheckPresent() const;
@@ -75,6 +82,7 @@ class Folders {
 
   std::string node_name_;
   std::string cluster_id_;
+  control::Lineage lineage_;
   uint64_t pair_id_ = 0;
   Verdict verdict_ = Verdict::kTogether;
   std::vector<Root> roots_;  // The first holds `files/`, and the last `journal/`.

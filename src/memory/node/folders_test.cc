@@ -403,5 +403,18 @@ TEST_F(MigrationTest, ContentsThatDoNotFitNeedTheOperatorsWord) {
   Adopt("data", "fast", {.checkpoints_reach = 1, .journal_may_lag = true});
 }
 
+TEST_F(FoldersTest, TheLineageOutlastsDamageToOneCopyAndIsNotGuessed) {
+  Use("data", "");
+  const control::Lineage lineage = {{5, 1}, {6, 2}};
+  ASSERT_TRUE(Adopted("data", "").value().SaveLineage(lineage).ok());
+  EXPECT_EQ(io::LoadSmallFile(**io::OpenPosixDisk(Path("data/files")), "node-lineage").value(),
+            "\1\2\5\1\6\2");
+  Touch("data/files/node-lineage");
+  EXPECT_EQ(Open("data", "").value().lineage(), lineage);
+  EXPECT_EQ(Open("data", "").value().level(), control::kLineageLevel);
+  Touch("data/files/node-lineage-copy");
+  EXPECT_THAT(Open("data", "").status().ToString(), HasSubstr("may hold a rival history"));
+}
+
 }  // namespace
 }  // namespace weir::node

@@ -137,6 +137,8 @@ class MemoryNode final : public Node {
     WEIR_TRY(folders.status());
     folders_ = *std::move(folders);
     application.cluster_id = folders_.cluster_id();
+    application.lineage = folders_.lineage();
+    application.may_merge = folders_.may_merge();
     application.stored_level = [this] { return folders_.level(); };
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
@@ -187,6 +189,7 @@ class MemoryNode final : public Node {
     service_ = *std::move(service);
     // Failing that, the first owner that needs it asks again.
     folders_.RaiseLevel(membership_->level()).IgnoreError();
+    membership_->lineage_keeper().SaveBy(std::bind_front(&Folders::SaveLineage, &folders_));
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); });
     folder_watch_.emplace(folders_, *service_);

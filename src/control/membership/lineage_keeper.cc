@@ -1,0 +1,129 @@
+#include "control/membership/lineage_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/etcd/registry.h"
+
+namespace weir::control {
+namespace {
+
+constexpr Duration kWatchTime = 5s;
+constexpr Duration kRetryPause = 500ms;
+
+// Whose recoveries have the higher epochs, of those that the other lacks.
+const char* WinnerOfMerge(const Lineage& own, const Lineage& other) {
+  std::vector<RecoveryId> unshared;
+  std::ranges::set_symmetric_difference(own, other, std::back_inserter(unshared));
+  const auto is_own = [&](const RecoveryId& recovery) { return own.contains(recovery); };
+  const auto share_a_leap = [](const RecoveryId& a, const RecoveryId& b) {
+    return !RecoveredBetween(a.epoch, b.epoch);
+  };
+  if (std::ranges::adjacent_find(unshared, share_a_leap) != unshared.end()) return "one";
+  if (std::ranges::is_partitioned(unshared, is_own)) return "the cluster's";
+  return std::ranges::is_partitioned(unshared, std::not_fn(is_own)) ? "this node's" : "one";
+}
+
+}  // namespace
+
+LineageKeeper::LineageKeeper(const EtcdEndpoints& etcd_endpoints, std::string node_name,
+                             Lineage lineage)
+    : etcd_(etcd_endpoints), node_name_(std::move(node_name)), lineage_(std::move(lineage)) {}
+
+LineageKeeper::~LineageKeeper() {
+  if (!thread_.joinable()) return;
+  Stop();
+  etcd_.InterruptUntil(stopped_);
+  thread_.join();
+}
+
+absl::Status LineageKeeper::AddTo(ClusterRecord& record, bool may_merge) const {
+  const std::lock_guard lock(mutex_);
+  if (AreRivals(lineage_, record.lineage) && !may_merge) {
+    return absl::FailedPreconditionError(fmt::format(
+        "this node and the cluster have rival histories: each has been through a recovery that "
+        "the other knows nothing of. No data is changed. To keep the cluster's history, start this "
+        "node on empty folders. To keep this node's, stop all nodes, empty etcd, and start this "
+        "one first. To merge them, create the file {} in its data folder; of keys that both have "
+        "reopened, only {} version then stays",
+        kMergeFile, WinnerOfMerge(lineage_, record.lineage)));
+  }
+  record.lineage.insert(lineage_.begin(), lineage_.end());
+  if (!lineage_.empty()) record.level = std::max(record.level, kLineageLevel);
+  return absl::OkStatus();
+}
+
+void LineageKeeper::Learn(const ClusterRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (cluster_id_.empty()) cluster_id_ = record.id;
+  if (std::ranges::includes(record.lineage, lineage_)) lineage_ = record.lineage;
+}
+
+void LineageKeeper::Start(std::function<void()> on_rival) {
+  thread_ = std::thread([this, on_rival = std::move(on_rival)] {
+    Run(on_rival);
+    stopped_.Open();
+  });
+}
+
+void LineageKeeper::SaveBy(Save save) {
+  {
+    const std::lock_guard lock(saving_);
+    save_ = std::move(save);
+  }
+  SaveIfDue();
+}
+
+void LineageKeeper::Run(const std::function<void()>& on_rival) {
+  std::optional<RecoveryId> reported;
+  for (bool changed = true; !stop_.WaitFor(std::exchange(changed, false) ? 0s : kRetryPause);) {
+    const absl::StatusOr<Etcd::Listing> listing = etcd_.List(kClusterKey);
+    if (!listing.ok()) continue;
+    absl::Status rivalry;
+    const bool reconciled = Reconcile(rivalry);
+    if (!rivalry.ok()) {
+      spdlog::error("{}", std::string(rivalry.message()));
+      return on_rival();
+    }
+    if (!reconciled) continue;
+    if (const std::optional<RecoveryId> latest = SaveIfDue(); latest && latest != reported) {
+      const Etcd::Entry report{LineageKey(node_name_), ToValue(*latest)};
+      if (!etcd_.Commit({}, {&report, 1}).ok()) continue;
+      reported = latest;
+    }
+    etcd_.Watch(kClusterKey, listing->revision, kWatchTime, [&](const auto& /*changes*/) {
+      changed = true;
+      return false;
+    });
+  }
+}
+
+// A missing or foreign record is the membership's business.
+bool LineageKeeper::Reconcile(absl::Status& rivalry) {
+  const auto record = ChangeRecord(etcd_, [&](std::optional<ClusterRecord>& stored) {
+    if (const std::lock_guard lock(mutex_); !stored || stored->id != cluster_id_)
+      return absl::NotFoundError("etcd does not hold this node's cluster");
+    rivalry = AddTo(*stored);
+    return rivalry;
+  });
+  if (record.ok()) Learn(*record);
+  return record.ok();
+}
+
+std::optional<RecoveryId> LineageKeeper::SaveIfDue() {
+  const std::lock_guard saving(saving_);
+  const Lineage lineage = [this] {
+    const std::lock_guard lock(mutex_);
+    return lineage_;
+  }();
+  if (save_ && lineage != saved_) {
+    const absl::Status status = save_(lineage);
+    if (status.ok()) {
+      saved_ = lineage;
+    } else {
+      spdlog::warn("cannot save the list of recoveries: {}", std::string(status.message()));
+    }
+  }
+  return saved_.empty() ? std::nullopt : std::optional(*saved_.rbegin());
+}
+
+}  // namespace weir::control

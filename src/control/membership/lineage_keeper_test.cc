@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "common/base/clock.h"
+#include "control/etcd/registry.h"
+#include "control/etcd/test_etcd.h"
+#include "control/membership/membership.h"
+
+namespace weir::control {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr RecoveryId kFirst{kEpochLeap, 7};
+constexpr RecoveryId kSecond{2 * kEpochLeap, 7};
+constexpr RecoveryId kThird{3 * kEpochLeap, 7};
+
+struct LineageTest : testing::Test {
+  Membership::Options Node(Lineage lineage) const {
+    return {.etcd_endpoints = server.endpoints(),
+            .member = {.name = "m", .role = Role::kMemory, .address = "m:1", .known_level = 2},
+            .cluster_id = "id",
+            .lineage = std::move(lineage)};
+  }
+  std::string Join(Lineage lineage) const {
+    return Membership::Join(Node(std::move(lineage))).status().ToString();
+  }
+  void Store(Lineage lineage) {
+    const Etcd::Entry record{kClusterKey,
+                             ToValue(ClusterRecord{.id = "id", .lineage = std::move(lineage)})};
+    ASSERT_TRUE(etcd.Commit({}, {&record, 1}).ok());
+  }
+  Lineage Stored() { return ReadState(etcd).value().record.value().lineage; }
+
+  TestEtcd server;
+  Etcd etcd{server.endpoints()};
+};
+
+TEST_F(LineageTest, ANodeJoinsItsAncestorsAndDescendantsButNoRival) {
+  EXPECT_EQ(Join({kFirst}), "OK");
+  EXPECT_EQ(Join({kFirst, kSecond}), "OK");
+  EXPECT_EQ(Join({}), "OK");
+  EXPECT_THAT(Join({kFirst, kThird}), HasSubstr("only this node's version"));
+  EXPECT_THAT(Join({kFirst, {kSecond.epoch, 8}}), HasSubstr("only one version"));
+  EXPECT_EQ(Stored(), (Lineage{kFirst, kSecond}));
+  Store({kThird});
+  EXPECT_THAT(Join({kFirst}), HasSubstr("only the cluster's version"));
+}
+
+TEST_F(LineageTest, TheWordToMergeHoldsOnlyForTheStart) {
+  Store({kFirst});
+  Latch stopped;
+  Membership::Options options = Node({kSecond});
+  options.may_merge = true;
+  options.on_replaced = [&] { stopped.Open(); };
+  const auto node = Membership::Join(options);
+  EXPECT_EQ(Stored(), (Lineage{kFirst, kSecond}));
+  Store({kThird});
+  EXPECT_TRUE(stopped.WaitFor(60s));
+  EXPECT_EQ(Stored(), Lineage{kThird});
+}
+
+TEST_F(LineageTest, ARunningNodeSavesANewRecoveryAndPutsItBackIntoEtcd) {
+  Latch saved;
+  const auto node = Membership::Join(Node({})).value();
+  node->lineage_keeper().SaveBy([&](const Lineage& lineage) {
+    EXPECT_EQ(lineage, Lineage{kFirst});
+    saved.Open();
+    return absl::OkStatus();
+  });
+  Store({kFirst});
+  ASSERT_TRUE(saved.WaitFor(60s));
+  Store({});
+  for (const Instant end = Now() + 60s; Stored().empty(); std::this_thread::sleep_for(10ms)) {
+    ASSERT_LT(Now(), end);
+  }
+  EXPECT_EQ(ReadState(etcd).value().record.value().level, kLineageLevel);
+}
+
+}  // namespace
+}  // namespace weir::control
