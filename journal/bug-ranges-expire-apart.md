@@ -36,10 +36,24 @@ A snapshot by lanes also used to go on if a range's time could not be committed,
 
 **Tests.** `src/testing/sim/scenarios/expiry_across_ranges_test.cc`, and `test_keys_with_one_deadline_vanish_together_from_a_read_across_ranges` in `tests/test_expiry.py`.
 
-## What remains
+## Clocks that are far apart
 
-Let one range's time be far ahead of another's clocks, so that a key there has been seen expired. It must never return. A read of both ranges can then only expire the other key early, or wait for those clocks, or show the two apart.
-The first would let two wrong clocks destroy keys in every range. The second could stop all backups for as long as a clock was once ahead, which may be weeks. So reads wait for up to 100 ms of error, and beyond that the keys still expire apart.
+A stop excuses a range whose clocks are over 100 ms behind another range's time. Its keys then still expired apart.
 
-One attempt had a range that lags name its true times, so that an `MGET`, scan or snapshot ended with a `BUSY` that named the clocks. Only the opening of a feed kept the excuse, since a feed tells each range's expiry by itself. So backups would go on.
-It failed 10 of 1,000 seeds, all by that `BUSY`: the simulator leaves clocks wrong, and demands that reads succeed once the cluster has healed. It is not applied. It needs a simulator that allows just this refusal, and someone to check that.
+No such read can both succeed at once and be right. The key that has expired must never return, so the other would have to expire early, and one range's wrong clocks could destroy keys in all.
+A first attempt refused every read across such ranges. It failed 10 of 1,000 seeds, as the simulator leaves clocks wrong and demands that reads succeed.
+
+An excused range now names its true times too, and the reader looks at what it has read. It starts again only if the answer would show the difference, and gives up with `BUSY` after 2 s.
+
+| Read | It starts again if |
+| --- | --- |
+| `MGET` | One key is absent, and that key's range has reached another key's deadline. |
+| A scan | Some range has reached a row's deadline. |
+| A lasting snapshot | The ranges' times have nothing in common. It cannot start again later, so it must judge without the rows. |
+| A dump, or the opening of a feed | Never. They hold the deadlines, and backups must go on. |
+
+The simulator allows this refusal only in runs with wrong clocks. Its feed reader then opens its snapshots as a dump does, and so still compares all rows.
+
+**Cost.** Those refusals last while the clocks are wrong, or a range's time is ahead. A client or owner of 0.3 still shows the keys apart.
+
+**Tests.** `ReadsWaitForClocksThatAreHalfASecondBehind` and `ClocksThatAreFarApartStopOnlyTheReadsThatWouldShowIt`.

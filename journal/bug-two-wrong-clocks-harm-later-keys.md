@@ -1,6 +1,6 @@
 # Two wrong clocks erased keys, even after they were mended
 
-**Status: bounded, but open in part.** Two wrong clocks still erase keys if one of those nodes starts while it is wrong.
+**Status: bounded.** Keys are still erased if all three replicas start with clocks that are ahead.
 
 **Found by** an independent tester (a model), on expiry.
 
@@ -27,9 +27,31 @@ A hundred keys with 30 days to live vanished from another range when it was join
 | Let a steady time fall at once | A clock that went back and was mended would stay behind by the whole error. |
 | Keep the steady time across restarts | Nothing on a machine tells how long it was off, except the clock in doubt. |
 | Go by the steady time of the replica that has run longest | If that one started with a slow clock, a single fault would keep every lock. |
-| Have the owner carry a node's steady time over that node's restart | Not built. It would help only until the range moves to a lane that never read the old time, and a restart would no longer end the lag behind a leap that mended the clocks. |
+| Have a node take its steady time from its peers at a start | A restart would no longer end the lag behind a leap that mended the clocks. |
 
 **Cost.** A leap that mends all three clocks looks the same as one that spoils them. Keys are then late for as long as the leap was large, or until the nodes are restarted. A sleep that the kernel knows of is counted, and is no leap.
-A key that is written during a wrong forward leap keeps a deadline that is late by the leap. In a range whose time is ahead, new keys still expire late.
+A time to live [is refused](bug-a-late-deadline-stays.md) meanwhile. In a range whose time is ahead, new keys still expire late.
 
 **Tests.** `ClocksThatLeapTogetherCostAKeyNoMoreThanTheLeapHasLasted` and `ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey` in `src/testing/sim/scenarios/expiry_test.cc`.
+
+## A start hid the leap
+
+A node that starts has seen no leap, so its steady time was as wrong as its wall clock. One restart among two wrong nodes erased a key with an hour to live.
+
+**Fix.** A reading also says when the node started, and the node is a **witness** only of the time since. The range's logged time is known to have come. Keys expire no further than an unbroken chain of witnesses leads from there.
+So it does not matter who has run longest, but who was running at a time that the range knows.
+
+- All members together may vouch for a gap, as after a stop of the whole cluster. Each speaks with the nearer of its two times, so one that has seen the leap objects, and one that was mended after its start does not.
+- Where there is no witness, the owner moves the known time on by its monotonic clock. A gap thus closes after as long as it is wide, which keeps the bound above.
+- A range with deadlines logs its time with the first of them, after each start of a replica, and every ten minutes. No stored format changed.
+- A reader's word that another range has reached a time also makes it known, unless a replica's clock denies it. Without that, one seed of 1,500 had ranges lag by different gaps, and a read across them was refused under right clocks.
+
+**Cost.** Those records, which a feed shows as an `expire` that ends no key. After a stop of all replicas, keys are late while one stays away or has a slow clock.
+A range that has never logged a time, as one from 0.3 or one that got its deadlines by a join, needs all three replicas once before any key expires.
+
+**What remains.** If all three start with clocks that are ahead, every clock agrees and none has seen a leap. After a stop of all, nothing tells that from a long stop. One by one, it is how an operator confirms a leap.
+A range without deadlines has no known time, and takes its owner's clock for it. If that is as wrong as two replicas that have just started, a first `EXAT` there is taken for passed.
+The owner's clock also stands in for a member that was declared lost. Otherwise two survivors would be late after each stop.
+Demanding all three there instead would let one slow clock refuse every range's first time to live.
+
+**Tests.** In `expiry_test.cc`, from `TwoNodesThatStartWithWrongClocksExpireNoKey` to `ASlowClockOnTheNodeThatHasRunLongestHoldsNoKeyBack`, and `OpenBugThreeNodesThatStartWithWrongClocksExpireKeys`. Also `clock_vote_test.cc` and `tests/test_wrong_clocks.py`.

@@ -7,13 +7,14 @@ namespace weir::client {
 static_assert(kSnapshotTtlMax == wire::Pin::kTtlMax);
 
 Opening::Opening(Reads& reads, Bounds interval, Duration ttl, Allowance& allowance,
-                 OpenCallback done, KeepLog keep_log)
+                 OpenCallback done, KeepLog keep_log, OneTime one_time)
     : reads_(reads),
       allowance_(allowance),
       share_(allowance, SizeOf(interval)),
       done_(std::move(done)),
       ttl_(ttl),
       keep_log_(keep_log),
+      one_time_(one_time),
       id_{.interval = std::move(interval)},
       snapshot_(reads, *this, {.interval = id_.interval, .by_lane = true, .patience = 10s}),
       logs_(reads, id_.interval, [this] { snapshot_.Take(); }),
@@ -25,6 +26,7 @@ void Opening::Start() {
 
 void Opening::OnSnapshot(Status status) {
   if (!status.ok()) return End(status);
+  if (one_time_ == OneTime::kYes && snapshot_.uneven()) return snapshot_.AwaitClocks();
   id_.salt = reads_.loop().Random() | 1;
   id_.number = wire::SnapshotNumber(id_.salt, id_.interval);
   pins_.Reset();

@@ -9,6 +9,9 @@ namespace weir::client {
 
 // Whether a feed may be opened at the snapshot. Its ranges then keep their logs while it is open.
 enum class KeepLog : bool { kNo, kYes };
+// Whether its ranges' keys must have expired by one time. A dump needs none, as it keeps the
+// deadlines, and must be possible under any clocks.
+enum class OneTime : bool { kNo, kYes };
 
 // One Store::OpenSnapshot(): takes a snapshot, and has each range pin its position. If one no
 // longer can, the others' pins are removed and it starts again under another number.
@@ -16,7 +19,7 @@ class Opening final : public Reads::Job, Snapshot::Reader {
  public:
   // Requires an interval that is not empty.
   Opening(Reads& reads, Bounds interval, Duration ttl, Allowance& allowance, OpenCallback done,
-          KeepLog keep_log = KeepLog::kYes);
+          KeepLog keep_log = KeepLog::kYes, OneTime one_time = OneTime::kYes);
 
   void Start();
 
@@ -31,6 +34,7 @@ class Opening final : public Reads::Job, Snapshot::Reader {
   OpenCallback done_;
   const Duration ttl_;
   const KeepLog keep_log_;
+  const OneTime one_time_;
   SnapshotId id_;
   Snapshot snapshot_;
   FeedPoll logs_;

@@ -65,12 +65,15 @@ void MultiGet::AskMore() {
   }
 }
 
+const Snapshot::Part& MultiGet::PartOf(size_t index) const {
+  return *std::prev(std::ranges::partition_point(
+      snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; }));
+}
+
 void MultiGet::Ask(size_t index) {
   ++unanswered_count_;
-  const auto above = std::ranges::partition_point(
-      snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; });
   reads_.Ask(keys_[index],
-             wire::Get{.at = std::prev(above)->at,
+             wire::Get{.at = PartOf(index).at,
                        .unchanged = snapshot_->watched(),
                        .presence_only = presence_only_},
              [this, index](const auto& result, Link* /*link*/) {
@@ -87,6 +90,12 @@ void MultiGet::OnAnswer(size_t index, const rpc::Result<wire::Get::Reply>& resul
     conflicts.Add();
     snapshot_->scope().watch = false;
     return DropReading([this] { snapshot_->Take(); });
+  }
+  if (result.ok() && snapshot_->uneven()) {
+    if (!result.reply.value) gone_by_ = std::max(gone_by_, PartOf(index).times.from);
+    if (result.reply.deadline != 0)
+      first_deadline_ = std::min(first_deadline_, result.reply.deadline);
+    if (first_deadline_ <= gone_by_) return DropReading([this] { snapshot_->AwaitClocks(); });
   }
   if (result.ok()) return OnValue(index, result.reply.value);
   const Status status = ToStatus(result.code, result.detail);
@@ -129,6 +138,8 @@ void MultiGet::DropReading(Task then) {
   answers_.clear();
   refusal_.reset();
   refused_.clear();
+  gone_by_ = 0;
+  first_deadline_ = UINT64_MAX;
   sunk_count_ = ready_count_ = ready_size_ = values_size_ = arrived_count_ = size_before_round_ = 0;
 }
 

@@ -27,6 +27,7 @@ class MultiGet final : public Reads::Job, Snapshot::Reader {
 
   void OnSnapshot(Status status) override;
   void AskMore();
+  const Snapshot::Part& PartOf(size_t index) const;
   void Ask(size_t index);
   void OnAnswer(size_t index, const rpc::Result<wire::Get::Reply>& result);
   void OnValue(size_t index, Value value);
@@ -55,6 +56,8 @@ class MultiGet final : public Reads::Job, Snapshot::Reader {
   size_t values_size_ = 0;
   size_t arrived_count_ = 0;
   size_t unanswered_count_ = 0;
+  UnixMs gone_by_ = 0;  // A key that is absent may have expired as late as this.
+  UnixMs first_deadline_ = UINT64_MAX;
   Task after_reading_;  // Set once the reading is of no more use.
 
   // A round of lookups ends once one was refused and the others have ended.

@@ -1,6 +1,7 @@
 #include "client/reads/scan.h"
 
 #include "client/reads/snapshot_id.h"
+#include "common/base/rows.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::client {
@@ -22,6 +23,14 @@ Buffer Keep(std::string_view bytes, std::span<Row> rows) {
     }
   }
   return copy;
+}
+
+bool HasDeadlineUpTo(std::string_view rows, UnixMs time) {
+  wire::StoredRow row;
+  for (weir::Reader reader(rows); GetRow(reader, row.key, row.value, row.deadline);) {
+    if (row.deadline != 0 && row.deadline <= time) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -108,6 +117,10 @@ void Scan::OnPage(Place piece, uint64_t limit, const rpc::Result<Page>& result) 
   if (!result.ok()) return End(ToStatus(result.code, result.detail));
   const Page& page = result.reply;
   if (!wire::DecodeRows(page.rows, piece->rows) || piece->rows.size() > limit) return StartOver();
+  if (snapshot_ && snapshot_->uneven() && HasDeadlineUpTo(page.rows, snapshot_->time())) {
+    reading_.Renew();
+    return snapshot_->AwaitClocks();
+  }
   piece->state = Piece::State::kRead;
 
   if (pin_ != 0 || piece->at != wire::kLatest) {

@@ -20,6 +20,7 @@ constexpr Duration kReleaseWait = 250ms;
 // Stops lie at multiples of this, so that readers share them. It doubles with each failure.
 constexpr UnixMs kStopSpacingMin = 8;
 constexpr int kStopDoublingCountMax = 4;
+constexpr Duration kClockPatience = 2s;
 // Owners keep a position for a second after its last use.
 constexpr Duration kRenewInterval = 300ms;
 
@@ -37,6 +38,15 @@ void Release(Link& link, const wire::Release& release, Callback done) {
 std::span<const wire::HeldPart> PartsOf(const rpc::Done& /*reply*/) { return {}; }
 std::span<const wire::HeldPart> PartsOf(const wire::ReleaseLane::Reply& reply) {
   return reply.parts;
+}
+
+wire::ExpiryTimes Common(const wire::ExpiryTimes& a, const wire::ExpiryTimes& b) {
+  return {std::max(a.from, b.from), std::min(a.until, b.until)};
+}
+
+wire::ExpiryTimes Unexcused(const wire::ExpiryTimes& times) {
+  const std::optional<UnixMs>& until = times.excused_until.value;
+  return until ? wire::ExpiryTimes{times.excused_from.value, *until} : times;
 }
 
 void ReleaseUnheard(Link& link, const wire::Release& release) {
@@ -80,9 +90,19 @@ void Snapshot::Retake() {
   timer_.After(Backoff(reads_.loop().now() - first_failure_));
 }
 
+void Snapshot::AwaitClocks() {
+  if (!awaits_clocks_since_) awaits_clocks_since_ = reads_.loop().now();
+  stop_ = {};
+  stop_count_ = 0;
+  Retake();
+}
+
 void Snapshot::OnTimer() {
   if (phase_ == Phase::kRead) return Renew();
   if (phase_ != Phase::kPause) return Retake();
+  if (awaits_clocks_since_ && reads_.loop().now() >= *awaits_clocks_since_ + kClockPatience) {
+    return Fail(kClocksApart);
+  }
   if (failure_count_ >= kFailureCountMax &&
       reads_.loop().now() >= first_failure_ + scope_.patience) {
     return Fail({Status::Code::kBusy, "the ranges kept changing during the read"});
@@ -105,7 +125,7 @@ void Snapshot::Begin(Phase phase) {
   began_ = reads_.loop().now();
   round_count_ = 0;
   heard_.clear();
-  times_ = {};
+  times_ = true_times_ = {};
   Advance();
 }
 
@@ -150,7 +170,7 @@ size_t Snapshot::Walk() {
        ++range_count) {
     const std::string key = LeadingKey(rest, scope_.reverse);
     if (const Part* part = FindHeard(key)) {
-      parts_.push_back({part->bounds.Intersect(rest), part->at});
+      parts_.push_back({part->bounds.Intersect(rest), part->at, Unexcused(part->times)});
       complete_ = !MovePast(part->bounds, rest);
     } else if (phase_ == Phase::kRelease) {
       break;
@@ -259,7 +279,8 @@ void Snapshot::Hear(const Part& part) {
   heard_.erase(heard_.lower_bound(bounds.start),
                bounds.end.empty() ? heard_.end() : heard_.lower_bound(bounds.end));
   heard_.emplace(bounds.start, part);
-  times_ = {std::max(times_.from, part.times.from), std::min(times_.until, part.times.until)};
+  times_ = Common(times_, part.times);
+  true_times_ = Common(true_times_, Unexcused(part.times));
 }
 
 // An owner names so short a span only if that is about the present time.

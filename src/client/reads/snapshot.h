@@ -9,6 +9,10 @@ namespace weir::client {
 // A key that lies in the range where a walk over the interval begins.
 std::string LeadingKey(const Bounds& interval, bool reverse);
 
+inline constexpr Status kClocksApart{
+    Status::Code::kBusy,
+    "the memory nodes' clocks disagree too much to show these keys as of one time"};
+
 // Finds positions at which several ranges stood at one instant, and keeps them readable.
 // See wire::Hold for why they did. If their keys have not expired by one time, it starts again with
 // a wire::TimeStop. So it does after any failure if keys are expiring, as a freeze without a stop
@@ -46,6 +50,8 @@ class Snapshot {
   void Take();
   // Starts again after a pause, because a position was lost. In the end the answer is kBusy.
   void Retake();
+  // The same, because a part is behind time(). It gives up sooner, with kClocksApart.
+  void AwaitClocks();
 
   // In the scope's order, and inside its interval.
   const std::vector<Part>& parts() const { return parts_; }
@@ -53,9 +59,11 @@ class Snapshot {
   bool complete() const { return complete_; }
   // Whether the reader has that to do. One range never needs it.
   bool watched() const { return watched_; }
-  // The latest by which keys have expired in any part. If the snapshot is watched, the reader must
-  // also find no key whose deadline that has reached.
-  UnixMs time() const { return times_.from; }
+  // The latest by which keys have expired in any part. If the snapshot is watched or uneven, the
+  // reader must also find no key whose deadline that has reached.
+  UnixMs time() const { return true_times_.from; }
+  // Whether some part may have such a key, as its clocks were too far behind to wait for.
+  bool uneven() const { return true_times_.from >= true_times_.until; }
   // Stops keeping this many of the first parts readable.
   void MarkRead(size_t part_count) { read_count_ = part_count; }
 
@@ -110,7 +118,9 @@ class Snapshot {
   std::map<std::string, Part, std::less<>> heard_;  // In this phase, by start.
   std::vector<Held> held_;
   std::vector<Part> parts_;
-  wire::ExpiryTimes times_;  // That all have in common which were heard in this phase.
+  wire::ExpiryTimes times_;       // That all have in common which were heard in this phase.
+  wire::ExpiryTimes true_times_;  // The same, if none is excused.
+  std::optional<Instant> awaits_clocks_since_;
   wire::TimeStop stop_;
   int stop_count_ = 0;
   Instant stop_reached_at_;  // About when `stop_.reached` was the time.

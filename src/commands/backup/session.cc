@@ -85,7 +85,10 @@ absl::StatusOr<client::SnapshotId> Session::Open(Duration ttl) {
   };
   for (Retries retries(target_, worker_pool_);;) {
     Await([&] {
-      reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo).Start();
+      reads_
+          .Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo,
+                                client::OneTime::kNo)
+          .Start();
     });
     if (code_ == Code::kOk) return id;
     WEIR_TRY(retries.OnFailure("take a snapshot", *code_, message_));

@@ -34,6 +34,7 @@ Reason reasons[] = {
      "the range has too many range deletes that merges have yet to carry out"},
     {Refusal::kClocks, "clocks",
      "wrong clocks have moved the range's time past that deadline: see weir status"},
+    {Refusal::kLife, "life", "the memory nodes' clocks disagree too much to count a time to live"},
     {Refusal::kLane, "lane", "the key's owner is overloaded"},
 };
 

@@ -19,6 +19,7 @@ enum class Refusal : uint8_t {
   kUnread,
   kClears,
   kClocks,
+  kLife,
   kLane,
 };
 

@@ -278,8 +278,10 @@ class Doctor {
               .push_back(view.bounds());
     }
     if (view.served->time_lag_ms > kErrorMsMax) {
-      risks_[{"the replicas' clocks have leapt ahead, and expiry follows them only slowly",
-              "set the memory nodes' clocks right; if they are, restart those nodes one by one"}]
+      risks_[{"the replicas' clocks have leapt ahead, disagree or lack a witness, so keys expire "
+              "late and a time to live may be refused",
+              "bring back any memory node that is away, and set their clocks right; if this lasts, "
+              "restart them one by one"}]
           .push_back(view.bounds());
     }
   }

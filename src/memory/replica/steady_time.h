@@ -21,7 +21,7 @@ class SteadyTime {
     // The leap may have come at the very end of that time.
     const Duration step_max = std::min(passed, kPeriod);
     time_ = std::clamp(Duration(wall), time_ + passed - step_max, time_ + passed + step_max);
-    return {wall, static_cast<uint64_t>(time_.count())};
+    return {wall, static_cast<uint64_t>(time_.count()), {start_}};
   }
 
  private:
@@ -33,7 +33,8 @@ class SteadyTime {
   }
 
   io::Loop& loop_;
-  Duration time_{loop_.WallTime()};
+  const uint64_t start_ = loop_.WallTime();
+  Duration time_{start_};
   Duration uptime_ = loop_.Uptime();
   io::Timer timer_{loop_, [this] { OnTimer(); }};
 };

@@ -184,7 +184,10 @@ struct Scan {
 struct ExpiryTimes {
   UnixMs from = 0;
   UnixMs until = UINT64_MAX;
-  WEIR_FIELDS(from, until)
+  // A range that is excused from a TimeStop names all times above, and its true ones here.
+  Since<12, UnixMs, IfUnknown::kOmit> excused_from;
+  Since<12, std::optional<UnixMs>, IfUnknown::kOmit> excused_until;
+  WEIR_FIELDS(from, until, excused_from, excused_until)
 };
 
 // Gives ranges such a time in common. In a hold without `freeze`, the owner waits for its clocks to

@@ -225,7 +225,9 @@ struct ReadClock {
   struct Reply {
     Fixed64 wall_time;    // In nanoseconds since 1970.
     Fixed64 steady_time;  // The same, but it follows a leap of that clock only slowly.
-    WEIR_FIELDS(wall_time, steady_time)
+    // The steady time at the node's start, which it took from the wall clock on trust.
+    Since<12, uint64_t, IfUnknown::kOmit> start_time;
+    WEIR_FIELDS(wall_time, steady_time, start_time)
   };
   WEIR_FIELDS()
 };

@@ -8,10 +8,11 @@
 
 namespace weir::owner {
 
-// A memory node's two times, since 1970. See wire::ReadClock.
+// A memory node's times, since 1970. See wire::ReadClock.
 struct ClockReading {
   Duration wall{};
   Duration steady{};
+  Duration start{};
 };
 
 // Works the time out from the clocks of a range's replicas.
@@ -20,22 +21,31 @@ struct ClockReading {
 // without a leap. The time is known to be no later than another by the same rule, mirrored. So
 // whatever one machine's clocks show, and however the others' wall clocks have just leapt, the span
 // begins before the last reading was taken, and ends after the first.
+//
+// A start may hide a leap, so a replica witnesses only the time since its start. The span begins no
+// later than witnesses lead from a time that is known to have come. Only all members together
+// vouch for a time in which none of them ran.
 class ClockVote {
  public:
-  explicit ClockVote(size_t votes_needed) : votes_needed_(votes_needed) {}
+  ClockVote(size_t votes_needed, Duration known) : votes_needed_(votes_needed), known_(known) {}
 
   void Add(ClockReading reading, size_t votes);
+  void AddSilentMember() { all_answered_ = false; }
   // Nothing without a quorum.
   std::optional<TimeSpan> Result() const;
-  // By how much leaps keep the span's start behind the wall clocks.
+  // By how much leaps and starts keep the span's start behind the wall clocks.
   Duration HeldBack() const;
 
  private:
+  Duration ReachedByQuorum() const { return walls_[walls_.size() - votes_needed_]; }
+  Duration ReachedByAll() const;
+  Duration Witnessed() const;
+
   size_t votes_needed_;
-  absl::InlinedVector<Duration, 6> walls_;  // Sorted, with one for each vote.
-  // By both of some replica's times.
-  Duration reached_ = Duration::min();
-  Duration not_passed_ = Duration::max();
+  Duration known_;
+  bool all_answered_ = true;
+  absl::InlinedVector<Duration, 6> walls_;         // Sorted, with one for each vote.
+  absl::InlinedVector<ClockReading, 4> readings_;  // Sorted by their starts.
 };
 
 }  // namespace weir::owner

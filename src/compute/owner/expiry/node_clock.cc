@@ -43,10 +43,12 @@ void NodeClock::Ask() {
   const auto on_answer = [this, asked = all_.Now(),
                           own_wall_time = Duration(loop_.WallTime())](const auto& result) {
     asking_since_.reset();
-    const auto [wall, steady] = result.reply;
-    if (result.ok() && wall <= kTimeMax && steady <= kTimeMax) {
+    const auto [wall, steady, start] = result.reply;
+    if (result.ok() && std::max({wall.value, steady.value, start.value}) <= kTimeMax) {
       failed_at_.reset();
-      answer_ = {{Duration(wall.value), Duration(steady.value)}, asked, own_wall_time};
+      const ClockReading reading{Duration(wall.value), Duration(steady.value),
+                                 Duration(start.value)};
+      answer_ = {reading, asked, own_wall_time};
       AskSince(wanted_);
     } else {
       failed_at_ = loop_.now();
@@ -64,7 +66,8 @@ std::optional<ClockReading> NodeClock::Guess() {
   if (age > kAgeWanted && !asking_since_) AskSince(all_.Now());
   if (!answer_ || age > kAgeMax) return std::nullopt;
   const Duration passed = age + age / kDriftDivisor;
-  return ClockReading{answer_->reading.wall + passed, answer_->reading.steady + passed};
+  const auto [wall, steady, start] = answer_->reading;
+  return ClockReading{wall + passed, steady + passed, start};
 }
 
 }  // namespace weir::owner

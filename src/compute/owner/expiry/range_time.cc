@@ -15,6 +15,8 @@ constexpr Duration kStopPatience = 200ms;
 // A reader of many ranges logs their times itself. The timer would move them apart again before a
 // slow one has frozen them all.
 constexpr Duration kRestAfterReader = 2s;
+// If all replicas stop and one stays away, keys are late by this more than the stop has lasted.
+constexpr UnixMs kLoggedAgeMax = 10min / 1ms;
 
 Counter records("weir_owner_time_records_total",
                 "Records that moved a range's time on, so that keys expire");
@@ -30,7 +32,10 @@ RangeTime::RangeTime(Lane& lane, Replicator& log)
 
 TimeSpan RangeTime::At(TimeSpan clocks) const {
   const UnixMs logged = log_.state().time;
-  return {std::max(clocks.earliest, logged), std::max(clocks.latest, logged)};
+  clocks.earliest = std::max(clocks.earliest, logged);
+  clocks.latest = std::max(clocks.latest, logged);
+  clocks.disputed = std::min(clocks.disputed, clocks.latest - clocks.earliest);
+  return clocks;
 }
 
 UnixMs RangeTime::GuessLead() const {
@@ -39,6 +44,12 @@ UnixMs RangeTime::GuessLead() const {
   if (std::cmp_less_equal(logged, Duration(lane_.loop.WallTime()) / 1ms)) return 0;
   const std::optional<TimeSpan> now = clocks_.Guess().Result();
   return now ? logged - std::min(logged, now->latest) : 0;
+}
+
+UnixMs RangeTime::GuessLag() const {
+  if (!has_deadlines()) return 0;
+  const ClockVote vote = clocks_.Guess();
+  return std::max<UnixMs>(vote.HeldBack() / 1ms, At(vote.Result().value_or(TimeSpan{})).disputed);
 }
 
 bool RangeTime::MayHavePassed(UnixMs deadline) {
@@ -55,13 +66,25 @@ bool RangeTime::Reach(UnixMs deadline, TimeSpan now) {
   const log::RangeState& state = log_.state();
   // The replicas of a sealed range must give the same rows at any time.
   if (deadline <= state.time || state.sealed != 0 || now.earliest < NextDeadline()) return true;
-  const UnixMs time = std::min(now.earliest, stops_.First(lane_.loop.now()));
-  if (time > state.time) {
-    records.Add();
-    log_.Append(log::Kind::kTime, log::Time{time});
-    logged_at_ = log_.appended();
-  }
+  LogUpToStop(now.earliest);
   return state.time >= std::min(deadline, now.earliest);
+}
+
+void RangeTime::LogUpToStop(UnixMs time) {
+  time = std::min(time, stops_.First(lane_.loop.now()));
+  if (time <= log_.state().time) return;
+  records.Add();
+  log_.Append(log::Kind::kTime, log::Time{time});
+  logged_at_ = log_.appended();
+}
+
+bool RangeTime::LoggedTimeIsOld(TimeSpan now) const {
+  const UnixMs logged = log_.state().time;
+  return logged <= now.last_start || logged + kLoggedAgeMax < now.earliest;
+}
+
+void RangeTime::KeepKnown(TimeSpan now) {
+  if (LoggedTimeIsOld(now) && log_.state().sealed == 0) LogUpToStop(now.earliest);
 }
 
 void RangeTime::Pause(Replicator::Waiter waiter) {
@@ -122,6 +145,10 @@ void RangeTime::Approach(const wire::TimeStop& stop, Replicator::Waiter waiter) 
   WithClocks(std::move(waiter), [this, stop](TimeSpan now, Replicator::Waiter then) {
     TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
     if (entry == nullptr) return then(false);
+    // Another range is witness enough for a time that all who answer have reached.
+    if (stop.reached <= now.latest - now.disputed && clocks_.Learn(stop.reached)) {
+      return Approach(stop, std::move(then));
+    }
     if (stop.reached > now.earliest + kSkewMax) {
       entry->excused = true;
       return CommitPastStops(log_.state().deadline_max, now, std::move(then));
@@ -140,9 +167,14 @@ wire::ExpiryTimes RangeTime::TimesAtCommit(const wire::TimeStop& stop) {
   const TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
   const bool excused = entry != nullptr && entry->excused;
   stops_.Remove(stop);
-  if (excused) return {};
+  const wire::ExpiryTimes times =
+      TimesGiven(std::max(stop.time == 0 ? due_ : 0, log_.state().time));
+  if (!excused) return times;
+  return {.excused_from = {times.from}, .excused_until = {times.until}};
+}
+
+wire::ExpiryTimes RangeTime::TimesGiven(UnixMs due) const {
   const log::RangeState& state = log_.state();
-  const UnixMs due = stop.time == 0 ? std::max(due_, state.time) : state.time;
   if (log_.commit() < logged_at_) return {.from = due, .until = 0};
   const UnixMs until = NextDeadline();
   if (until == 0) return {.from = state.time};
@@ -153,9 +185,15 @@ void RangeTime::OnTimer() {
   const log::RangeState& state = log_.state();
   if (state.deadline_max == 0) return;
   period_ = log_.appended() == looked_at_ ? std::min(2 * period_, kPeriodMax) : kPeriodMin;
-  if (log_.serving() && log_.commit() >= logged_at_ && MayHavePassed(NextDeadline())) {
+  const bool needs_clocks = !timer_has_read_clocks_ || MayHavePassed(NextDeadline()) ||
+                            LoggedTimeIsOld(clocks_.Guess().Result().value_or(TimeSpan{}));
+  if (log_.serving() && log_.commit() >= logged_at_ && needs_clocks) {
     clocks_.Await(lane_.clocks.Now(), [this](std::optional<TimeSpan> now) {
-      if (now) Reach(log_.state().deadline_max, *now);
+      if (now) {
+        timer_has_read_clocks_ = true;
+        Reach(log_.state().deadline_max, *now);
+        KeepKnown(*now);
+      }
       looked_at_ = log_.appended();
     });
   }

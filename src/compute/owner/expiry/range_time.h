@@ -12,7 +12,8 @@ namespace weir::owner {
 // deadline, so clocks choose only when such a record is written.
 //
 // One is written when an answer would otherwise show a key past its deadline, and now and then so
-// that replicas can free the space. A range without deadlines gets none, and reads no clock.
+// that replicas can free the space and later owners know the time. A range without deadlines gets
+// none, and reads no clock.
 class RangeTime {
  public:
   RangeTime(Lane& lane, Replicator& log);
@@ -20,9 +21,10 @@ class RangeTime {
   ReplicaClocks& clocks() { return clocks_; }
   // The range's time, given the clocks'. It never goes back.
   TimeSpan At(TimeSpan clocks) const;
-  // How far the logged time seems to be ahead of the clocks, and how far leaps keep it behind them.
+  // How far the logged time seems to be ahead of the clocks, and how far doubt keeps it behind
+  // them.
   UnixMs GuessLead() const;
-  UnixMs GuessLag() const { return has_deadlines() ? clocks_.Guess().HeldBack() / 1ms : 0; }
+  UnixMs GuessLag() const;
 
   // Whether a read at the commit point may meet a value with a deadline.
   bool has_deadlines() const {
@@ -40,6 +42,8 @@ class RangeTime {
   // Logs the time, up to the first stop, unless the log has reached that deadline already. False if
   // a stop keeps it short of both.
   bool Reach(UnixMs deadline, TimeSpan now);
+  // Logs the time if a later owner would need it to judge the clocks. See ClockVote.
+  void KeepKnown(TimeSpan now);
   // After which a stop may have ended. The waiter gets false if the range is lost.
   void Pause(Replicator::Waiter waiter);
   // Reads the clocks, reaches the deadline or their time, and waits for the commit. The waiter also
@@ -67,6 +71,10 @@ class RangeTime {
 
   // No value that is alive at the end of the log expires earlier. 0 if none has a deadline.
   UnixMs NextDeadline() const { return deadlines_.FirstAfter(log_.state().time); }
+  // At the commit point, if keys should have expired by `due`.
+  wire::ExpiryTimes TimesGiven(UnixMs due) const;
+  bool LoggedTimeIsOld(TimeSpan now) const;
+  void LogUpToStop(UnixMs time);
   // Hands the waiter on to the step, unless the clocks do not answer.
   void WithClocks(Replicator::Waiter waiter, Step step);
   void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
@@ -81,6 +89,7 @@ class RangeTime {
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;
   ReplicaClocks clocks_;
+  bool timer_has_read_clocks_ = false;
   UnixMs due_ = 0;  // What the clocks showed before the last freeze.
   TimeStops stops_;
   std::vector<Replicator::Waiter> paused_;

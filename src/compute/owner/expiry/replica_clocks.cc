@@ -23,24 +23,50 @@ void ReplicaClocks::AskSince(Moment moment) {
   ForEachClock([&](NodeClock& clock, size_t /*votes*/) { clock.AskSince(moment); });
 }
 
-std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) const {
-  ClockVote vote(log_.state().votes().needed());
+// The lane's clock keeps the time going where there is no witness. It can only lift that one
+// limit, so its error alone expires no key.
+Duration ReplicaClocks::Known() const { return known_ + (lane_.loop.now() - known_at_); }
+
+// A range without deadlines has not kept its time, and has no key that a wrong one could end. A
+// lost member will never vouch for a time. In both cases the lane's wall clock stands in.
+ClockVote ReplicaClocks::NewVote() const {
+  const bool stands_in = log_.state().deadline_max == 0 || log_.CountLost() > 0;
+  const Duration presumed(stands_in ? lane_.loop.WallTime() : 0);
+  return {log_.state().votes().needed(), std::max(Known(), presumed)};
+}
+
+std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
+  ClockVote vote = NewVote();
   bool more_will_answer = false;
   ForEachClock([&](const NodeClock& clock, size_t votes) {
     if (const auto reading = clock.Since(moment)) return vote.Add(*reading, votes);
+    vote.AddSilentMember();
     more_will_answer = more_will_answer || clock.responsive();
   });
-  const std::optional<TimeSpan> span = vote.Result();
-  if (!span || !more_will_answer) return span;
+  std::optional<TimeSpan> span = vote.Result();
+  if (!span) return span;
   // A key would be late by the span's width, so one more answer is worth as long a wait.
   const auto waited = static_cast<UnixMs>((lane_.loop.now() - moment.at) / 1ms);
-  return span->latest - span->earliest <= kWidthUsual + waited ? span : std::nullopt;
+  if (more_will_answer && span->latest - span->earliest > kWidthUsual + waited) return std::nullopt;
+  // Right clocks differ too, if they are read at different times.
+  span->disputed -= std::min(span->disputed, waited);
+  Learn(span->earliest);
+  return span;
+}
+
+bool ReplicaClocks::Learn(UnixMs reached) {
+  const Duration time = reached * 1ms;
+  if (time <= Known()) return false;
+  known_ = time;
+  known_at_ = lane_.loop.now();
+  return true;
 }
 
 ClockVote ReplicaClocks::Guess() const {
-  ClockVote vote(log_.state().votes().needed());
+  ClockVote vote = NewVote();
   ForEachClock([&](NodeClock& clock, size_t votes) {
-    if (const auto reading = clock.Guess()) vote.Add(*reading, votes);
+    const std::optional<ClockReading> reading = clock.Guess();
+    reading ? vote.Add(*reading, votes) : vote.AddSilentMember();
   });
   return vote;
 }

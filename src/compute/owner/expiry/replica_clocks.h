@@ -18,11 +18,13 @@ class ReplicaClocks {
   void AskSince(Moment moment);
   // The span has begun by now, and had not ended at that moment. Nothing until a quorum has
   // answered, and for a while longer if it disagrees.
-  std::optional<TimeSpan> Since(Moment moment) const;
+  std::optional<TimeSpan> Since(Moment moment);
   // Gets what Since() gives; nothing if that took too long. It never runs at once.
   using Waiter = absl::AnyInvocable<void(std::optional<TimeSpan>)>;
   void Await(Moment moment, Waiter waiter);
   void GiveUpWaiters();
+  // That time has come, and needs no witness. False if that was known.
+  bool Learn(UnixMs reached);
 
   // Of NodeClock::Guess().
   ClockVote Guess() const;
@@ -30,12 +32,17 @@ class ReplicaClocks {
  private:
   template <class Visit>
   void ForEachClock(Visit visit) const;
+  ClockVote NewVote() const;
+  Duration Known() const;
   void Listen();
   void Review();
   void OnDelay();
 
   Lane& lane_;
   Replicator& log_;
+  // A time that had come by that instant.
+  Duration known_ = log_.state().time * 1ms;
+  Instant known_at_ = lane_.loop.now();
   std::multimap<uint64_t, std::pair<Moment, Waiter>> waiters_;  // By the moment's number.
   bool listening_ = false;
   io::Deferred review_{lane_.loop, [this] { Review(); }};

@@ -9,6 +9,10 @@ namespace weir::owner {
 struct TimeSpan {
   UnixMs earliest = 0;
   UnixMs latest = 0;
+  // How much of the span some clock says has yet to come. A life may get longer by this for good.
+  UnixMs disputed = 0;
+  // The last start of a replica's node that `earliest` has passed.
+  UnixMs last_start = 0;
 };
 
 }  // namespace weir::owner

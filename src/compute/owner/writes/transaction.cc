@@ -15,6 +15,10 @@ using Kind = Operation::Kind;
 using Report = Operation::Report;
 using wire::Failure;
 
+// Clocks that disagree may lengthen a time to live by this, or by one part in so many.
+constexpr UnixMs kExcessAllowed = 2000;
+constexpr UnixMs kExcessDivisor = 100;
+
 UnixMs OrForEver(UnixMs deadline) { return deadline != 0 ? deadline : UINT64_MAX; }
 
 class Evaluation {
@@ -86,6 +90,11 @@ class Evaluation {
     if (wire::Modifies(step)) outcome.old_value = old_value = outcome.old_value;
     const Failure failure = outcome.applied ? Apply(step, old, written, outcome) : Failure::kNone;
     if (failure != Failure::kNone) return failure;
+    if (outcome.applied && step.expiry == Operation::Expiry::kAfter && step.expiry_ms > 0) {
+      effect_.lengthens_life |=
+          now_.disputed >
+          std::max(kExcessAllowed, static_cast<UnixMs>(step.expiry_ms) / kExcessDivisor);
+    }
     if (written && !is_last_) written_[step.key] = *written;
     reported_size_ += outcome.old_value.size() + outcome.new_value.size();
     if (wire::ReportsNumber(step)) reported_size_ += wire::kStepOverhead;

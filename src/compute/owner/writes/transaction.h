@@ -20,6 +20,8 @@ struct Effect {
   UnixMs passed = 0;
   UnixMs pending = UINT64_MAX;    // The earliest that it took for not passed.
   std::optional<Bounds> cleared;  // In place of mutations.
+  // It counted a time to live from a time that may be far ahead, so it must not be logged.
+  bool lengthens_life = false;
 
   bool HoldsAt(UnixMs logged_time, TimeSpan now) const {
     return passed <= now.earliest && logged_time < pending;

@@ -607,6 +607,10 @@ bool Writes::Decide(Groups::iterator group) {
                             : is_delegated ? Effect{}
                                            : Evaluate(write.steps(), batch.values(), watches_, now);
   const Effect& effect = is_delegated ? *long_write->effect : own_effect;
+  if (effect.lengthens_life) {
+    TurnAway(write, Code::kBusy, Refusal::kLife);
+    return true;
+  }
   if (!time_.Reach(effect.passed, now)) {
     time_.Pause(lifetime_.Guard([this, group](bool /*goes_on*/) { FinishBatch(group); }));
     return false;
@@ -626,6 +630,8 @@ bool Writes::Decide(Groups::iterator group) {
     }));
     return false;
   }
+  // An effect from the worker may hold only at an earlier time.
+  if (now.earliest < effect.pending) time_.KeepKnown(now);
   effect.cleared ? LogClear(write, effect)
                  : Log(write.to, write.request, effect.mutations, effect.outcomes.view());
   CountResults();

@@ -42,12 +42,14 @@ void FeedReader::Finish() {
   });
 }
 
+std::vector<std::string> FeedReader::Addresses() const {
+  std::vector<std::string> addresses(settings_.compute_count);
+  for (size_t i = 0; i < addresses.size(); ++i) addresses[i] = fmt::format("compute-{}", i);
+  return addresses;
+}
+
 void FeedReader::Step() {
-  if (store_ == nullptr || chance().OneIn(16)) {
-    std::vector<std::string> addresses(settings_.compute_count);
-    for (size_t i = 0; i < addresses.size(); ++i) addresses[i] = fmt::format("compute-{}", i);
-    store_ = client::MakeRouter(loop_, addresses);
-  }
+  if (store_ == nullptr || chance().OneIn(16)) store_ = client::MakeRouter(loop_, Addresses());
   if (cursor_.empty() || finishing_ || chance().OneIn(comparison_odds_)) return OpenSnapshot();
   chance().OneIn(8) ? OpenCursor() : Read(std::nullopt);
 }
@@ -73,12 +75,21 @@ bool FeedReader::GoesOn(Status status) {
 void FeedReader::OpenSnapshot() {
   is_last_snapshot_ = finishing_;
   const auto ttl = ceil<std::chrono::milliseconds>(finishing_ ? 20s : settings_.storm_length);
-  store_->OpenSnapshot({got_.interval.start, got_.interval.end, ttl},
-                       [this](Status status, std::string_view id) {
-                         if (!GoesOn(status)) return;
-                         snapshot_ = id;
-                         OpenCursor();
-                       });
+  const auto on_open = [this](Status status, std::string_view id) {
+    if (status.message == client::kClocksApart.message) {
+      if (world().clocks_are_right())
+        world().Fail("a snapshot is refused for clocks that are right");
+      opener_.emplace(loop_, Addresses());
+    }
+    if (!GoesOn(status)) return;
+    snapshot_ = id;
+    OpenCursor();
+  };
+  if (!opener_) return store_->OpenSnapshot({got_.interval.start, got_.interval.end, ttl}, on_open);
+  opener_->reads
+      .Add<client::Opening>(got_.interval, ttl, opener_->allowance, on_open, client::KeepLog::kYes,
+                            client::OneTime::kNo)
+      .Start();
 }
 
 void FeedReader::OpenCursor() {

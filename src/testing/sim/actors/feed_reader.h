@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/reads/lasting_snapshot.h"
 #include "testing/sim/checks/check_feed.h"
 #include "testing/sim/world/nodes.h"
 #include "weir/store.h"
@@ -26,6 +27,17 @@ class FeedReader final : public Node {
     bool may_be_gone = false;
   };
 
+  // Opens snapshots as a dump does.
+  struct Opener {
+    Opener(Loop& loop, const std::vector<std::string>& addresses)
+        : dispatcher(loop, addresses), reads(loop, dispatcher) {}
+
+    client::Allowance allowance;
+    client::Dispatcher dispatcher;
+    client::Reads reads;
+  };
+
+  std::vector<std::string> Addresses() const;
   void Step();
   void Pause();
   // False if the call has failed. It has then seen to what comes next.
@@ -46,6 +58,7 @@ class FeedReader final : public Node {
   Loop& loop_;
   io::Timer timer_;
   std::unique_ptr<Store> store_;
+  std::optional<Opener> opener_;  // Once wrong clocks have had a snapshot refused.
 
   std::string snapshot_;  // Empty unless one is in use.
   std::string cursor_;    // Empty until it has its first rows.

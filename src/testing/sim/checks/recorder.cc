@@ -159,6 +159,14 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     busy_calls.Add();
     call.end = Call::End::kRefused;
     allowed = allowed || (std::ranges::any_of(call.steps, &Step::is_logged) && overloaded_());
+    const bool writes = std::ranges::any_of(call.steps, &Step::is_logged);
+    if (status.message.starts_with("the memory nodes' clocks disagree")) {
+      // Wrong clocks stay wrong when the cluster heals.
+      allowed = !world_.clocks_are_right();
+      if (writes) refused_for_clocks_[call.client] = tick_;
+    } else if (writes && call.began <= refused_for_clocks_[call.client]) {
+      allowed = true;  // A client sheds the writes that wait behind a refused one.
+    }
   } else {
     unknown_calls.Add();
     allowed = allowed && status.code == Status::Code::kUnknown &&

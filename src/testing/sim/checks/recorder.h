@@ -129,6 +129,7 @@ class Recorder {
   Loss loss_;
   std::vector<Bounds> lost_ranges_;  // Even one without any of the keys may have held a pin.
   bool allows_damage_ = false;
+  std::map<uint32_t, Tick> refused_for_clocks_;  // When a write last was, by its client.
   std::vector<bool> answered_;
   std::vector<Snapshot> snapshots_;
   std::vector<size_t> value_sizes_{0};

@@ -131,12 +131,60 @@ TEST_F(ExpiryAcrossRanges, ManyReadersGetOnBesideEachOther) {
   ExpectWholePairs(16);
 }
 
-TEST_F(ExpiryAcrossRanges, ClocksThatAreFarApartStopNoReadAndExpireNoOtherRangesKeys) {
-  WritePairs(5s);
+TEST_F(ExpiryAcrossRanges, ReadsWaitForClocksThatAreHalfASecondBehind) {
+  WritePairs(-500ms);
   scene.UseClient(1, [&](Store& store) { Scan(store); });
-  scene.Pass(1s);
-  EXPECT_EQ(finished_count, 1);
-  EXPECT_TRUE(counts.contains(kPairCount));
+  scene.UseClient(2, [&](Store& store) { GetAll(store); });
+  scene.UseClient(3, [&](Store& store) { ScanSnapshot(store); });
+  scene.Pass(2s);
+  EXPECT_EQ(finished_count, 3);
+  EXPECT_TRUE(counts.contains(2 * kPairCount));
+  for (const size_t count : counts) EXPECT_EQ(count % 2, 0) << count;
+}
+
+TEST_F(ExpiryAcrossRanges, ClocksThatAreFarApartStopOnlyTheReadsThatWouldShowIt) {
+  WritePairs(20s);
+  PutExpiring("a99", 10s);
+  scene.Put("b", "v");
+  scene.Put("y", "v");
+  std::map<std::string, Code> codes;
+  const auto note = [&](const char* name) {
+    return [&codes, name](Status status, auto /*answer*/) { codes[name] = status.code; };
+  };
+  scene.UseClient(1, [&](Store& store) {
+    using Keys = std::vector<std::string_view>;
+    store.Scan({.start = "a"}, note("scan of pairs"));
+    store.MultiGet(Keys{"a99", "x99"}, note("pair"));
+    store.OpenSnapshot({}, note("snapshot"));
+    store.Scan({.start = "b"}, note("scan of others"));
+    store.MultiGet(Keys{"a99", "y"}, note("none is absent"));
+    store.MultiGet(Keys{"b", "x99"}, note("none is overdue"));
+    store.OpenFeed({}, note("feed"));
+  });
+  scene.Pass(3s);
+  EXPECT_EQ(codes, (std::map<std::string, Code>{{"scan of pairs", Code::kBusy},
+                                                {"pair", Code::kBusy},
+                                                {"snapshot", Code::kBusy},
+                                                {"scan of others", Code::kOk},
+                                                {"none is absent", Code::kOk},
+                                                {"none is overdue", Code::kOk},
+                                                {"feed", Code::kOk}}));
+  EXPECT_EQ(scene.Get("a99"), "");
+}
+
+TEST_F(ExpiryAcrossRanges, RightClocksStopNoReadThoughOneRangeLacksAWitness) {
+  WritePairs(0s);
+  const Route lower = scene.Call(wire::Hold{.key = "a", .route_only = true}).value().route;
+  const Route upper = scene.Call(wire::Hold{.key = "x", .route_only = true}).value().route;
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  scene.Pass(1min);
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(lower) && scene.Take(upper));
+  scene.UseClient(1, [&](Store& store) { Scan(store); });
+  scene.Pass(3s);
+  EXPECT_EQ(counts, std::set<size_t>{0});
 }
 
 TEST_F(ExpiryAcrossRanges, AReaderThatVanishesDelaysExpiryButShowsNoKeyLate) {

@@ -1,5 +1,7 @@
 // The seeds allow a key to expire at any time after its deadline. These show when it does.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -36,11 +38,11 @@ TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
         SCOPED_TRACE(fmt::format("{} {} {}", wrong, error / 1h, one_is_away));
         Scene scene(3);
         scene.Put("other", "v");
-        if (one_is_away) scene.memory((wrong + 1) % 3).Kill();
         Host& host = wrong < 3 ? scene.memory(wrong).host() : scene.compute().host();
         host.wall_offset = error;
         ASSERT_EQ(scene.Write({Expiring("k", "v", 10500ms)}), Code::kOk);
         const Duration deadline = scene.now() + 10500ms;
+        if (one_is_away) scene.memory((wrong + 1) % 3).Kill();
         scene.Pass(5s);
         host.wall_offset = -error;
         scene.Pass(deadline - 50ms - scene.now());
@@ -67,8 +69,8 @@ void ExpectLifeOf(Scene& scene, std::chrono::milliseconds ttl) {
 }
 
 // The nodes then take that time for granted.
-void RestartTwoWithClocksOffBy(Scene& scene, Duration error) {
-  for (const size_t index : {0, 1}) {
+void RestartWithClocksOffBy(Scene& scene, std::initializer_list<size_t> nodes, Duration error) {
+  for (const size_t index : nodes) {
     scene.StopCleanly(index);
     scene.memory(index).host().wall_offset = error;
     scene.memory(index).Start();
@@ -211,18 +213,152 @@ TEST_F(Scenario, ClocksThatLeapTogetherCostAKeyNoMoreThanTheLeapHasLasted) {
       ASSERT_EQ(scene.Write({Expiring("before", "v", 25s)}), Code::kOk);
       set_clocks(error);
       scene.Pass(2s);
-      ASSERT_EQ(scene.Write({Expiring("during", "v", 30s)}), Code::kOk);
+      const Code during = scene.Write({Expiring("during", "v", 30s)});
+      ASSERT_EQ(during, error > 0s ? Code::kBusy : Code::kOk);
       scene.Pass(8s);
       EXPECT_EQ(scene.Get("before"), "v");
       EXPECT_EQ(ReportOnFirst(scene).time_lag_ms > UnixMs{999h / 1ms}, error > 0s);
       set_clocks(0s);
       scene.Pass(14s);
       EXPECT_EQ(scene.Get("before"), "v");
-      EXPECT_EQ(scene.Get("during"), "v");
+      EXPECT_EQ(scene.Get("during"), during == Code::kOk ? "v" : "no value");
       ExpectLifeOf(scene, 2s);
       EXPECT_EQ(scene.Get("before"), "no value");
     }
   }
+}
+
+void ChangeOwner(Scene& scene) {
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(scene.first));
+}
+
+TEST_F(Scenario, TwoNodesThatStartWithWrongClocksExpireNoKey) {
+  for (const bool all_are_wrong : {false, true}) {
+    SCOPED_TRACE(all_are_wrong);
+    Scene scene(3);
+    ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
+    if (all_are_wrong)
+      scene.compute().host().wall_offset = scene.memory(2).host().wall_offset = 1000h;
+    RestartWithClocksOffBy(scene, {0, 1}, 1000h);
+    scene.Pass(20s);
+    EXPECT_EQ(scene.Get("k"), "v");
+    EXPECT_GT(ReportOnFirst(scene).time_lag_ms, UnixMs{999h / 1ms});
+    scene.StopCleanly(2);
+    ChangeOwner(scene);
+    scene.Pass(20s);
+    EXPECT_EQ(scene.Get("k"), "v");
+    for (const size_t index : {0, 1, 2}) scene.memory(index).host().wall_offset = 0s;
+    scene.memory(2).Start();
+    scene.Pass(2s);
+    ExpectLifeOf(scene, 1s);
+    EXPECT_EQ(scene.Get("k"), "v");
+  }
+}
+
+TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
+  Scene scene(3);
+  ASSERT_TRUE(scene.Call(wire::Split{"m"}));
+  const Operation read{.kind = Kind::kRead, .key = "x", .report = Operation::Report::kExpiry};
+  std::vector<Outcome> outcomes;
+  ASSERT_EQ(scene.Write({Expiring("x", "v", 1h), read}, &outcomes), Code::kOk);
+  RestartWithClocksOffBy(scene, {0, 1}, 1000h);
+  scene.StopCleanly(2);
+  Operation put = Expiring("k", "v", std::chrono::milliseconds(outcomes.at(1).expires_at_ms));
+  put.expiry = Expiry::kAt;
+  ASSERT_EQ(scene.Write({put}), Code::kOk);
+  EXPECT_EQ(scene.Get("k"), "v");
+}
+
+// With a key whose deadline comes meanwhile, and one that outlives it.
+void StopAllForAMinute(Scene& scene) {
+  ASSERT_EQ(scene.Write({Expiring("short", "v", 30s)}), Code::kOk);
+  ASSERT_EQ(scene.Write({Expiring("long", "v", 1h)}), Code::kOk);
+  scene.Pass(100ms);
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  scene.Pass(1min);
+}
+
+TEST_F(Scenario, TwoWrongClocksExpireNoKeyWhenAllNodesStartTogether) {
+  for (const Duration error : {Duration(0h), Duration(1000h)}) {
+    Scene scene(3);
+    StopAllForAMinute(scene);
+    for (const size_t index : {0, 1}) scene.memory(index).host().wall_offset = error;
+    for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
+    ChangeOwner(scene);
+    EXPECT_EQ(scene.Get("short"), "no value");
+    EXPECT_EQ(scene.Get("long"), "v");
+  }
+}
+
+TEST_F(Scenario, AClockThatIsMendedAfterItsStartHoldsNoKeyBack) {
+  Scene scene(3);
+  StopAllForAMinute(scene);
+  scene.memory(0).host().wall_offset = -1000h;
+  for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
+  ChangeOwner(scene);
+  scene.memory(0).host().wall_offset = 0h;
+  EXPECT_EQ(scene.Get("short"), "no value");
+  ExpectLifeOf(scene, 1s);
+}
+
+TEST_F(Scenario, ExpiryCatchesUpWithAStopThoughOneNodeStaysAway) {
+  Scene scene(3);
+  StopAllForAMinute(scene);
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  ChangeOwner(scene);
+  ASSERT_EQ(scene.Write({Expiring("meanwhile", "v", 1s)}), Code::kOk);
+  scene.Pass(62s);
+  EXPECT_EQ(scene.Get("meanwhile"), "no value");
+  ExpectLifeOf(scene, 1s);
+}
+
+TEST_F(Scenario, ASlowClockOnTheNodeThatHasRunLongestHoldsNoKeyBack) {
+  for (const bool has_deadlines : {false, true}) {
+    Scene scene(3);
+    RestartWithClocksOffBy(scene, {0}, -1000h);
+    if (has_deadlines) scene.WriteEach({Expiring("k", "v", 1h)});
+    for (const size_t index : {1, 2}) {
+      scene.Pass(30s);
+      RestartWithClocksOffBy(scene, {index}, 0h);
+    }
+    ChangeOwner(scene);
+    ExpectLifeOf(scene, 1s);
+  }
+}
+
+TEST_F(Scenario, OpenBugThreeNodesThatStartWithWrongClocksExpireKeys) {
+  Scene scene(3);
+  ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 1000h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scene.Get("k"), "v"), "no value");
+}
+
+TEST_F(Scenario, NoLifeIsCountedFromEitherOfTwoClocksThatAreFarApart) {
+  for (size_t wrong = 0; wrong < 3; ++wrong) {
+    for (const Duration error : {Duration(1000h), Duration(-1000h)}) {
+      Scene scene(3);
+      scene.memory((wrong + 1) % 3).Kill();
+      scene.memory(wrong).host().wall_offset = error;
+      EXPECT_EQ(scene.Write({Expiring("k", "v", 10s)}), Code::kBusy);
+    }
+  }
+}
+
+TEST_F(Scenario, ClocksThatDisagreeLengthenNoLifeForGood) {
+  Scene scene(3);
+  RestartWithClocksOffBy(scene, {0}, 3h);
+  scene.StopCleanly(2);
+  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10min)}), Code::kBusy);
+  EXPECT_EQ(scene.Get("lock"), "no value");
+  EXPECT_EQ(scene.Write({Expiring("fare", "v", 720h)}), Code::kOk);
+  Operation shorten = Expiring("fare", "", 10min);
+  shorten.kind = Kind::kExpire;
+  EXPECT_EQ(scene.Write({shorten}), Code::kBusy);
+  scene.memory(2).Start();
+  scene.Pass(2s);
+  ExpectLifeOf(scene, 1s);
 }
 
 TEST_F(Scenario, ExpiryCatchesUpWithALeapThatStays) {
@@ -240,10 +376,10 @@ TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
                          {.kind = Kind::kRead, .key = "a", .report = Operation::Report::kExpiry}},
                         &outcomes),
             Code::kOk);
-  RestartTwoWithClocksOffBy(scene, 1000h);
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 1000h);
   scene.Pass(20s);
   ASSERT_EQ(scene.Get("a"), "no value");
-  RestartTwoWithClocksOffBy(scene, 0h);
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
 
   Operation put = Expiring("b", "v", std::chrono::milliseconds(outcomes.at(1).expires_at_ms));
   put.expiry = Expiry::kAt;
