@@ -33,6 +33,18 @@ TEST(ChangedFiles, ALoginOutlastsANewPasswordAndReturnsWithItsOwn) {
   EXPECT_TRUE(MayReadAfter({"", "user u on >old ~k* +@all"}));
 }
 
+TEST(ChangedFiles, AnIdleLoginMissesNoReturnOfItsUser) {
+  EXPECT_TRUE(MayReadAfter(
+      {"user u off >old ~k +@all", "user u on >old ~k +@all", "user u on >new ~k +@all"}));
+}
+
+TEST(ChangedFiles, AFormerPasswordGivesNoNewLogin) {
+  const auto users = std::make_shared<Users>();
+  EXPECT_TRUE(users->Replace("user u on >old ~k +@all").ok());
+  EXPECT_TRUE(users->Replace("user u on >new ~k +@all").ok());
+  EXPECT_FALSE(Login::For(users, "u", PasswordDigest("old")));
+}
+
 TEST(ChangedFiles, AStrayLineBesideAPasswordIsRefusedByItsNumber) {
   const TestAuthority files;
   const Secret secret = *Secret::Read("--password-file", files.Write("password", "hunter2"));

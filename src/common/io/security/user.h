@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <map>
+#include <set>
 
 #include "common/base/keys.h"
 
@@ -34,7 +35,8 @@ struct User {
   std::vector<std::string> password_digests;
   KeySet readable;
   KeySet writable;
-  uint64_t generation = 0;  // Tells it from other users who have had its name. Set by Users.
+  // All that it has had, without those of other users who had its name before. Set by Users.
+  std::set<std::string> digests_so_far;
 };
 
 // The one of --password-file, who may use all keys.

@@ -7,6 +7,7 @@
 #include "common/base/check.h"
 #include "common/base/types.h"
 #include "common/io/disk/flag_file.h"
+#include "common/io/security/credentials.h"
 
 namespace weir::io {
 namespace {
@@ -62,7 +63,8 @@ absl::Status Users::Replace(std::string_view text) {
   std::map<std::string, std::shared_ptr<const User>> by_name;
   for (auto& [name, user] : *parsed) {
     const std::shared_ptr<const User> old = Find(name);
-    user.generation = IsSameUser(*old, user) ? old->generation : change_count_ + 1;
+    if (IsSameUser(*old, user)) user.digests_so_far = old->digests_so_far;
+    user.digests_so_far.insert(user.password_digests.begin(), user.password_digests.end());
     by_name[name] = std::make_shared<User>(std::move(user));
   }
   const std::lock_guard lock(mutex_);
@@ -83,16 +85,17 @@ std::optional<Login> Login::For(std::shared_ptr<const Users> users, const std::s
   login.users_ = std::move(users);
   login.password_digest_ = std::move(password_digest);
   login.user_ = std::make_shared<const User>(User{name});
-  return login.Follow() ? std::optional(std::move(login)) : std::nullopt;
+  login.Follow();
+  if (!login.user_->HasDigest(login.password_digest_)) return std::nullopt;
+  return login;
 }
 
-bool Login::Follow() {
+void Login::Follow() {
   change_count_ = users_->change_count();
   user_ = users_->Find(user_->name);
-  if (user_->HasDigest(password_digest_)) generation_ = user_->generation;
-  if (generation_ == user_->generation) return true;
-  user_ = std::make_shared<const User>(User{user_->name});
-  return false;
+  const auto is_proved = [this](auto& digest) { return SameSignature(password_digest_, digest); };
+  if (std::ranges::none_of(user_->digests_so_far, is_proved))
+    user_ = std::make_shared<const User>(User{user_->name});
 }
 
 }  // namespace weir::io

@@ -34,7 +34,8 @@ class Users {
 };
 
 // The user that one connection has proved to be, whose rights follow the file. It has none of a
-// later user of that name, unless that one has the password that it proved.
+// later user of that name, unless that one has had the password that it proved. All its copies
+// agree, however seldom each is used.
 class Login {
  public:
   // Nothing unless the user has a password with that digest.
@@ -50,12 +51,10 @@ class Login {
  private:
   Login() = default;
 
-  // Whether the file still has the user.
-  bool Follow();
+  void Follow();
 
   std::shared_ptr<const Users> users_;
   std::string password_digest_;
-  std::optional<uint64_t> generation_;
   uint64_t change_count_ = 0;
   std::shared_ptr<const User> user_;
 };
