@@ -10,6 +10,11 @@
 
 The first idea was SCRAM. But its verifier must be made from the password, and the file has only Redis's plain SHA-256. Whatever a node can derive from that, a thief can too. Only the password itself tells them apart.
 
-**Cost.** 4 KiB more in a named user's handshake. A node now sees the password, as its Redis port always did. Without TLS, someone who has the hash, and who also overhears a login or poses as a node, learns the password. A password of over 4,096 bytes no longer works on the native port.
+**Cost.** 4 KiB more in a named user's handshake. A node now sees the password, as its Redis port always did. A password of over 4,096 bytes no longer works on the native port.
 
-**Test.** `SealedPassword.TheHashInTheUsersFileDoesNotLogIn`.
+**An overheard login.** Without TLS, that key let anyone with the hash unseal the password. From wire version 12 it also has the secret of an X25519 exchange, whose public keys are the greetings' nonces.
+That costs a node one new key for each connection, and both sides one derivation for a named user.
+
+**What is left.** Without TLS, someone with the hash who poses as a node still learns the password. The caller cannot tell the two apart, as the hash is all that a true node knows of it. A Redis client's `AUTH` is then plain text anyway.
+
+**Tests.** `src/common/io/security/sealed_password_test.cc`, which also shows what is left.

@@ -14,7 +14,7 @@ class TlsContext;
 class Users;
 
 // What a node or a client knows. Peers prove the secret and the password by challenge and response;
-// they are never sent. A node demands only those that it has been given.
+// only a named user also sends its password, sealed. A node demands only those that it was given.
 struct Credentials {
   Secret secret;    // The cluster's, for nodes and operators.
   Secret password;  // For clients.

@@ -13,6 +13,7 @@ namespace weir::io {
 namespace {
 
 constexpr size_t kProofSize = 32;
+constexpr uint16_t kKeyExchangeVersion = 12;
 constexpr const char* kVersionMismatch = "weir/version-mismatch";
 
 struct Preamble {
@@ -124,7 +125,6 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, Versio
       purpose_(std::move(purpose)),
       versions_(versions) {
   Greeting greeting{.versions = versions};
-  WEIR_CHECK(getentropy(greeting.nonce.data(), greeting.nonce.size()) == 0);
   greeting.cluster = ToName(credentials_.cluster->get());
   greeting.node = ToName(side == Side::kCaller ? purpose_.node : credentials_.node);
   if (side == Side::kCaller) {
@@ -142,6 +142,11 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, Versio
     greeting.service = static_cast<uint16_t>(purpose_.service);
     greeting.is_client = credentials_.is_client ? 1 : 0;
     greeting.lane = purpose_.lane;
+  }
+  if (side == Side::kNode || !user_.empty()) {
+    greeting.nonce = exchange_.emplace().offer();
+  } else {
+    WEIR_CHECK(getentropy(greeting.nonce.data(), greeting.nonce.size()) == 0);
   }
   own_greeting_ = BytesOf(greeting);
 }
@@ -191,7 +196,10 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
 }
 
 std::string Handshake::SealingKey(const std::string& password_digest) const {
-  return Sign(password_digest, "weir password" + both_greetings_ + binding_);
+  const size_t peers_start = side_ == Side::kCaller ? sizeof(Greeting) : 0;
+  const auto peer = Front<Greeting>(std::string_view(both_greetings_).substr(peers_start));
+  const std::string secret = version_ >= kKeyExchangeVersion ? exchange_->SecretWith(peer.nonce) : "";
+  return Sign(password_digest, "weir password" + both_greetings_ + binding_ + secret);
 }
 
 absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/io/loop/event_loop.h"
+#include "common/io/security/key_exchange.h"
 #include "common/io/security/users.h"
 
 namespace weir::io {
@@ -86,6 +87,7 @@ class Handshake {
   std::string proven_credential_;
   std::string user_;           // Empty for the default one.
   std::string user_password_;  // Only a caller has it.
+  std::optional<KeyExchange> exchange_;  // Unless it is a caller without a named user.
   std::optional<Login> login_;
   bool trusted_ = false;
   bool from_client_ = false;
