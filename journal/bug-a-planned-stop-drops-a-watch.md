@@ -10,7 +10,7 @@ An `EXEC` that had been parsed, but still waited for room or for the fence, was 
 **Fix.** A connection is served from `WATCH` or `MULTI` until its `EXEC` has begun. Whether to cut it off is now decided before each command, since a client whose transactions follow each other closely is inside one at the end of every turn.
 
 **What is left.** A client may leave a watch open for good, so the wait has bounds: 10 s in all, and 5 s of silence. Past them, as after a crash, ioredis goes on unguarded. No server can see that, because the new connection
-shows a plain transaction. It could only [refuse that client every `WATCH`](bug-ioredis-resends-half-a-posting.md#review). The manual tells its users to guard with `EXEC IFEQ`, which needs no state on the connection.
+shows a plain transaction. It could only [refuse that client every `WATCH`](bug-ioredis-resends-half-a-posting.md#what-is-left). The manual tells its users to guard with `EXEC IFEQ`, which needs no state on the connection.
 
 **Cost.** A forgotten watch delays a stop by up to 10 s. A client that never reads now delays it by 16 s, where it was 8.
 

@@ -2,16 +2,28 @@
 
 **Found by** an independent tester (a model), on clients, as a lead. A process test then showed it, by freezing the node between `WATCH` and `EXEC`.
 
-**Cause.** Any `EXEC` ended the watches, and the manual says to send again after `BUSY`. A program that repeated `MULTI` to `EXEC` then wrote a stale balance unguarded.
+**Cause.** Any `EXEC` ended the watches, and the manual said to send again after `BUSY`. A program that repeated `MULTI` to `EXEC` then wrote a stale balance unguarded.
 
-**Fix.** After `BUSY` or `UNKNOWN`, the connection keeps those watches for a transaction with the same steps. Keeping them for any transaction would give a pool's next borrower [a nil that it misreads](bug-a-refused-watch-swallows-a-payment.md).
+**Fix.** After an error that may pass, the connection keeps those watches for a transaction with the same steps. Keeping them for any transaction would give a pool's next borrower [a nil that it misreads](bug-a-refused-watch-swallows-a-payment.md).
 
-A review of the first version found that it missed an `EXEC` which is refused before it has been read whole, and that a closed connection kept those watches.
+The first versions missed these cases, which reviewers, testers and a developer (all models) found:
 
-**What is left.** Only the last watched transaction of a connection is remembered. A resend on another connection has no guard. Nor has one whose `WATCH` was refused too, and overlooked: that looks just like the next borrower's repeat, which must succeed.
-An independent tester (a model), on this fix, showed one more: a queued command gets `BUSY` before it is read, and the `EXECABORT` ends the watches, as in Redis. The resend cannot be recognised, since one of its commands was never seen.
-The manual could be read as allowing a resend from `MULTI` there, and now says to begin at `WATCH`.
+- The `EXEC` was refused before it had been read whole.
+- A queued command got `BUSY` or `NOPERM`, and the `EXEC` got `EXECABORT`. That seemed hopeless, as the command may never have been seen. But the others were: a transaction in the watched group that has them in their order now counts as the resend.
+- The owner gave `NOPERM`, or could not read a damaged value.
+- Another watched transaction came between. The connection now remembers up to 64, within 8 MiB.
+- The resend left out the conditions of its `EXEC`.
 
-**Cost.** Each watched transaction is encoded and hashed once more. That was not measured. The connection holds its last watches until the next ones.
+**What no server can fix.** In each case below, a faulty program and a correct one send the same bytes, and both repeat them after any error. The first must never apply, and the second must.
 
-**Test.** `RefusedExec.KeepsItsWatchesForTheSameTransactionOnly`.
+| The faulty program | The correct one |
+| --- | --- |
+| It resends on another connection. | Another client sends that transaction, and never watched anything. Its node may not even have heard of the first connection. |
+| It resends with other conditions. | A pool's next borrower [guards the same commands by a receipt](bug-a-spent-watch-fails-a-guarded-posting.md). |
+| It overlooks a refused `WATCH`, and resends after the `BUSY` of its `EXEC`. | The next borrower meets that `BUSY`, and resends. |
+
+So the manual says to begin again at `WATCH`.
+
+**Cost.** Each watched transaction is encoded and hashed once more, which was not measured. An unwatched transaction that looks like a resend may get one nil, unless it has conditions of its own.
+
+**Tests.** `RefusedExec` in `src/proxy/resp/watch_test.cc`. `tests/test_open_resends.py` shows the resend on another connection.

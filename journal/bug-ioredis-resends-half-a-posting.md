@@ -6,25 +6,28 @@
 
 **Cause.** The proxy died between two of the replies. ioredis sent only the unanswered commands again, so `INCRBY` ran by itself on the new connection. The manual offered a receipt as a cure for resends, and named only `call()`.
 
-**No server can fix all of it.** There are two places to try, and I built neither.
+**Fix.** ioredis names itself by `CLIENT SETINFO LIB-NAME`. On its connections a node holds the replies from `MULTI` on, and sends them in one piece once it has read the `EXEC`.
+A node that dies has then answered all or none, so ioredis sends again either the whole transaction or only its `EXEC`. That gets `UNKNOWN`, where `ERR` said that nothing had changed.
 
-- On the new connection, it could refuse the `INCRBY`. But the `EXEC` behind it may come in a later packet, after any delay. Until then the bytes are those of a client that sends a plain `INCRBY` and waits, which must be served.
-- On the old one, it could keep all replies back until `EXEC`. But a client may send `MULTI` and wait for `OK`, as `redis-cli` does, and that looks like one whose next packet is late. So `OK` must leave alone after some time, and the node can die just then.
+The replies must not wait for the result of the `EXEC`. ioredis would then send an applied `multi()` again, which it now fails.
 
-A delay in either place would make the fault rarer and slow every other client. Redis has the same fault.
+We first held this to be impossible, as a node could not tell ioredis from a client that awaits each reply. An independent reviewer (a model) pointed to the name.
+
+**Cost.** An ioredis program that awaits the reply to `MULTI` waits 250 ms for it, once on a connection, and again after each transaction that it sends in one piece.
 
 **Fix of the advice.** The manual now says to give the transaction to the client as one pipeline. ioredis sends a pipeline again only whole, and fails one that was answered in part.
 `examples/node/payments.cjs` does so, and guards its transfer with `EXEC IFEQ`, as a watch would be [lost with the connection](bug-a-planned-stop-drops-a-watch.md).
 
 The tester also doubted the recipe for a transfer between groups, by reading. It named a receipt only for the credit, so a debit that was sent again after its pending key had gone would count twice. The debit now has a receipt that stays.
 
-**Tests.** `tests/test_shared_clients.py` runs these recipes on shared redis-py and ioredis clients through pauses, kills and stops, and audits the money. `tests/test_open_resends.py` shows the fault that is left.
+**Tests.** `src/proxy/resp/resends_test.cc` and `tests/test_halved_postings.py`. `tests/test_shared_clients.py` runs the recipes on shared redis-py and ioredis clients through pauses, kills and stops, and audits the money.
 
-## Review
+## What is left
 
-An independent reviewer (a model) read ioredis 6.2, and built nothing. The argument assumes that a node cannot tell ioredis from `redis-cli`. But by default ioredis sends `CLIENT SETINFO LIB-NAME ioredis` on each connection. On those connections a node could do two things.
+The client still gets half of the replies if the network cuts them in two, if it awaits each or falls silent for 250 ms, or if it does not name itself.
+The new connection then shows a plain `INCRBY`, whose `EXEC` may follow after any delay. Until then the bytes are those of a client that must be served. Redis has the same fault.
 
-- **Refuse `WATCH`,** and name `EXEC IFEQ` in the error. No working program could then rely on a watch that a reconnection drops. That ends the [lost watch](bug-a-planned-stop-drops-a-watch.md), and breaks every ioredis program that uses `WATCH` today.
-- **Hold the replies from `MULTI` to `EXEC`,** and send them in one piece. A node that dies has then answered all or none, so ioredis sends all or none again. A `MULTI` whose `EXEC` does not follow in time is refused. No other client is slowed.
+A [watch that is lost with its connection](bug-a-planned-stop-drops-a-watch.md) leaves no trace on the new one either. A node could only refuse ioredis every `WATCH`.
+We do not: no ioredis program that uses it could then write at all, and the manual promises that this client works with its default settings.
 
-The second makes the halved transaction rare, but not impossible. The network can still cut those replies in two, or the connection can break just after that refusal. Neither helps if the client does not name itself.
+`tests/test_open_resends.py` shows both.

@@ -92,7 +92,9 @@ TEST_F(RefusedWatch, EndsWithItsTransactionAtAnExecThatIsTooLarge) {
   EXPECT_EQ(Post(), applied);
 }
 
-TEST(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
+using enum Status::Code;
+
+struct RefusedExec : testing::Test {
   struct CheckedStore : FakeStore {
     void Transact(std::span<const Operation> steps, TransactionCallback done) override {
       was_guarded =
@@ -100,17 +102,85 @@ TEST(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
       FakeStore::Transact(steps, std::move(done));
     }
     bool was_guarded = false;
-  } store;
-  Rig rig;
-  rig.server = Server::Create(rig.loop, store, {});
-  Peer& peer = rig.Connect();
-  const auto is_guarded = [&](std::string_view commands, Status::Code answer) {
+  };
+
+  Peer& Connect() {
+    rig.server = Server::Create(rig.loop, store, {.held_size_max = 4 * kMiB});
+    return rig.Connect();
+  }
+
+  bool is_guarded(std::string_view commands, Status::Code answer) {
+    store.was_guarded = false;
     rig.Ask(peer, commands);
+    EXPECT_EQ(store.pending_count(), 1);
     store.AnswerAll({answer, ""});
     return store.was_guarded;
-  };
-  using enum Status::Code;
+  }
+
+  // Its second command is more than the lane can hold.
+  void AbortForMemory() {
+    std::vector<std::string> large = {"MSET"};
+    for (int i = 0; i < 6; ++i) large.insert(large.end(), {"{g}log", std::string(kMiB, 'v')});
+    is_guarded("WATCH {g}cash\n", kOk);
+    EXPECT_THAT(rig.Ask(peer, "MULTI\nSET {g}cash 70\n" + Encoding(large) + "EXEC\n"),
+                testing::ContainsRegex("QUEUED..-BUSY.*-EXECABORT"));
+  }
+
+  CheckedStore store;
+  Rig rig;
+  Peer& peer = Connect();
   const std::string debit = "MULTI\nSET cash 70\nEXEC\n";
+};
+
+TEST_F(RefusedExec, KeepsItsWatchesIfAQueuedCommandGotBusy) {
+  const std::string again = "MULTI\nSET {g}cash 70\nMSET {g}log v\nEXEC";
+  AbortForMemory();
+  EXPECT_FALSE(is_guarded("MULTI\nSET {g}cash 5\nEXEC\n", kOk));
+  EXPECT_FALSE(is_guarded(again + " NX {g}receipt\n", kOk));
+  EXPECT_TRUE(is_guarded(again + "\n", kBusy));
+  EXPECT_TRUE(is_guarded(again + "\n", kOk));
+  EXPECT_FALSE(is_guarded(again + "\n", kOk));
+}
+
+TEST_F(RefusedExec, EndsThemIfAQueuedCommandWasInvalid) {
+  is_guarded("WATCH cash\n", kOk);
+  rig.Ask(peer, "MULTI\nSET cash 70\nLPOP cash\nEXEC\n");
+  EXPECT_FALSE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemAfterEveryErrorThatMayPass) {
+  for (const Status::Code error : {kDenied, kDamaged}) {
+    is_guarded("WATCH cash\n", kOk);
+    is_guarded(debit, error);
+    EXPECT_TRUE(is_guarded(debit, kOk));
+  }
+}
+
+TEST_F(RefusedExec, KeepsThemThroughOtherWatchedTransactions) {
+  is_guarded("WATCH cash\n", kOk);
+  is_guarded(debit, kBusy);
+  for (int i = 100; i < 300; ++i) {
+    is_guarded("WATCH cash\n", kOk);
+    is_guarded("MULTI\nSET cash " + std::to_string(i) + "\nEXEC\n", i % 4 == 0 ? kBusy : kOk);
+  }
+  EXPECT_TRUE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, EndsThemOnceItHasBegunAgainFromWatch) {
+  for (const Status::Code answer : {kBusy, kOk}) {
+    is_guarded("WATCH cash\n", kOk);
+    is_guarded(debit, answer);
+  }
+  EXPECT_FALSE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemForAResendWithoutItsConditions) {
+  is_guarded("WATCH cash\n", kOk);
+  is_guarded("MULTI\nSET cash 70\nEXEC XX cash\n", kBusy);
+  EXPECT_TRUE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
   is_guarded("WATCH cash\n", kOk);
   EXPECT_TRUE(is_guarded(debit, kBusy));
   EXPECT_FALSE(is_guarded("MULTI\nSET cash 5\nEXEC\n", kOk));

@@ -202,15 +202,17 @@ void RefuseUnread(Session& session, std::string_view name, std::string_view erro
                   Request& request) {
   if (Is(name, "watch")) DoomWatches(session);
   if (Is(name, "exec") && session.transaction) {
-    if (const auto watches = handlers::TakeWatches(session, *session.transaction, std::nullopt))
-      watches->OnExecEnded(Status::Code::kBusy);
+    handlers::TakeWatches(session, *session.transaction, std::nullopt);
     session.transaction.reset();
   }
   Refuse(session, error, request);
 }
 
 void Refuse(Session& session, std::string_view error, Request& request) {
-  if (session.transaction) session.transaction->doomed = true;
+  if (session.transaction) {
+    session.transaction->doomed = true;
+    session.transaction->invalid |= !error.starts_with("BUSY") && !error.starts_with("NOPERM");
+  }
   request.plan.Clear();
   request.writer().Error(error);
 }

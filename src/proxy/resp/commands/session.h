@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/io/security/users.h"
+#include "proxy/resp/commands/kept_watches.h"
 #include "proxy/resp/commands/plan.h"
 #include "proxy/resp/server.h"
 #include "proxy/resp/syntax/writer.h"
@@ -15,6 +16,8 @@ struct Transaction {
   Plan plan;
   size_t size = 0;      // As its limit counts it.
   bool doomed = false;  // A command was refused, so EXEC will be.
+  bool invalid = false;  // And it would be each time.
+  bool answered = false;  // The reply to its MULTI is not held back.
 };
 
 // What a connection's commands can change. They do so as they are parsed, not as they are answered.
@@ -36,12 +39,12 @@ struct Session {
   }
   void ForgetWatches() {
     watches.reset();
-    last_watches.reset();
+    kept_watches = {};
   }
 
   size_t held_size() const {
     return (transaction ? transaction->plan.held_size() : 0) + (watches ? watches->size() : 0) +
-           (last_watches ? last_watches->size() : 0);
+           kept_watches.size();
   }
 
   const Options& options;
@@ -49,14 +52,12 @@ struct Session {
   Protocol protocol = Protocol::kResp2;
   bool authenticated = false;
   bool quitting = false;
+  bool resends = false;  // Its library sends each unanswered command again on a new connection.
   std::shared_ptr<io::Login> login;  // Null for the default user, who may use all keys.
   std::optional<bool> bulk;          // It would rather wait than be refused, if it has said.
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.
-  // Of the last EXEC that had any, and what tells its transaction from others.
-  std::shared_ptr<WatchList> last_watches;
-  uint64_t last_watched_hash = 0;
-  std::optional<uint64_t> last_conditions_hash;  // Unless that EXEC was refused unread.
+  KeptWatches kept_watches;
 };
 
 }  // namespace weir::resp

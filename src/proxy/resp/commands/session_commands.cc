@@ -128,6 +128,7 @@ void Client(const Call& call) {
   } else if (Is(words[1], "kill") && words.size() > 2) {
     ClientKill(call);
   } else if (Is(words[1], "setinfo") && words.size() == 4) {
+    if (Is(words[2], "lib-name")) call.session.resends = words[3].starts_with("ioredis");
     call.reply().Ok();
   } else {
     FailSubcommand(call);

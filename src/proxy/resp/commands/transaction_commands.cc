@@ -1,6 +1,5 @@
 // MULTI and EXEC, and the guards of a transaction.
 
-#include "common/base/hash.h"
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
 #include "proxy/resp/commands/permissions.h"
@@ -24,45 +23,23 @@ bool ParseConditions(Words rest, std::vector<Operation>& checks) {
   return true;
 }
 
-uint64_t HashOf(std::span<const Operation> steps) {
-  uint64_t hash = 0;
-  Buffer encoded;
-  for (const Operation& step : steps) {
-    encoded.Clear();
-    wire::EncodeOperation(encoded, step);
-    hash = Hash(encoded.view(), hash);
-  }
-  return hash;
-}
-
-// The same for any order and spelling. Nothing if they are not known.
-std::optional<uint64_t> HashOfConditions(std::optional<Words> words) {
+TransactionPrint PrintOf(const Transaction& transaction, std::optional<Words> conditions) {
   std::vector<Operation> checks;
-  if (!words || !ParseConditions(*words, checks)) return std::nullopt;
-  uint64_t sum = 0;
-  for (const Operation& check : checks) sum += HashOf({&check, 1});
-  return sum;
+  const bool are_known = conditions && ParseConditions(*conditions, checks);
+  return {transaction.plan.steps, /*is_whole=*/!transaction.doomed,
+          are_known ? std::optional<std::span<const Operation>>(checks) : std::nullopt};
 }
 
 }  // namespace
 
-// A transaction that is sent again without its WATCH still rests on what was read under that.
 std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction,
                                        std::optional<Words> conditions) {
-  std::shared_ptr<WatchList>& last = session.last_watches;
-  if (transaction.doomed) return std::move(session.watches);
-  if (!session.watches && !(last && last->expects_resend())) return nullptr;
-  const uint64_t hash = HashOf(transaction.plan.steps);
-  const std::optional<uint64_t> conditions_hash = HashOfConditions(conditions);
-  if (!session.watches) {
-    const bool conditions_differ = conditions_hash && session.last_conditions_hash &&
-                                   conditions_hash != session.last_conditions_hash;
-    return hash == session.last_watched_hash && !conditions_differ ? last : nullptr;
-  }
-  session.last_watched_hash = hash;
-  session.last_conditions_hash = conditions_hash;
-  last = std::move(session.watches);
-  return last;
+  KeptWatches& kept = session.kept_watches;
+  if (!session.watches)
+    return kept.ExpectsResend() ? kept.Find(PrintOf(transaction, conditions)) : nullptr;
+  if (!transaction.invalid) kept.Keep(PrintOf(transaction, conditions), session.watches);
+  if (transaction.doomed || !conditions) session.watches->OnExecEnded(Status::Code::kBusy);
+  return std::move(session.watches);
 }
 
 void Multi(const Call& call) {
@@ -74,7 +51,12 @@ void Multi(const Call& call) {
 
 void Exec(const Call& call) {
   const std::unique_ptr<Transaction> transaction = std::move(call.session.transaction);
-  if (!transaction) return call.Fail("ERR EXEC without MULTI");
+  if (!transaction) {
+    return call.Fail(call.session.resends
+                         ? "UNKNOWN EXEC without MULTI: if it was sent again on a new connection, "
+                           "its commands may have been applied"
+                         : "ERR EXEC without MULTI");
+  }
   std::shared_ptr<WatchList> watches =
       TakeWatches(call.session, *transaction, call.words.subspan(1));
   if (transaction->doomed) {

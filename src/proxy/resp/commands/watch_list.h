@@ -49,12 +49,17 @@ class WatchList {
   void Doom() { doomed_ = true; }
   bool doomed() const { return doomed_; }
 
-  // After BUSY or UNKNOWN, the client may well send the transaction again. Refused watches are not
-  // kept for that, as they may be an earlier borrower's.
+  // After an error that may pass, the client may well send the transaction again. Refused watches
+  // are not kept for that, as they may be an earlier borrower's.
   void OnExecEnded(Status::Code code) {
-    exec_failed_ = code == Status::Code::kBusy || code == Status::Code::kUnknown;
+    using enum Status::Code;
+    exec_ended_ = true;
+    exec_failed_ = code == kBusy || code == kUnknown || code == kDenied || code == kDamaged;
   }
   bool expects_resend() const { return exec_failed_ && !doomed_ && HasAllIds(); }
+  bool spent() const { return doomed_ || (exec_ended_ && !expects_resend()); }
+  // Of its first key.
+  std::string_view group() const { return entries_.empty() ? "" : GroupOf(entries_.begin()->first); }
 
   void AddChecks(std::vector<Operation>& steps) const {
     for (const auto& [key, entry] : entries_) {
@@ -84,6 +89,7 @@ class WatchList {
   size_t id_count_ = 0;
   uint64_t round_ = 0;
   bool doomed_ = false;
+  bool exec_ended_ = false;
   bool exec_failed_ = false;
 };
 

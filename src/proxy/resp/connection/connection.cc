@@ -102,8 +102,8 @@ void Connection::Dismiss(std::string_view error) {
 }
 
 void Connection::QuitWith(std::string_view error) {
-  SubmitError(error);
   session_.quitting = true;
+  SubmitError(error);
   ReviewSoon();
 }
 
@@ -182,7 +182,7 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
       }
       next_->lease_period = fence_.lease_period();
     }
-    if (AdmitNext(visit)) pipeline_.Submit(std::move(next_));
+    if (AdmitNext(visit)) Submit(std::move(next_));
     if (next_) return Wait::kLaneRoom;
     if (is_long) visit.CountLongStep();
   }
@@ -256,18 +256,37 @@ bool Connection::Parse(std::string_view& input) {
   return true;
 }
 
+void Connection::Submit(std::unique_ptr<Request> request) {
+  if (session_.resends) {
+    if (session_.transaction && !session_.transaction->answered && !session_.quitting &&
+        held_replies_.HasRoom()) {
+      held_replies_.Add(request->reply.view());
+      return shared_.pools.requests.Return(std::move(request));
+    }
+    if (!held_replies_.empty()) SubmitHeldReplies();
+  }
+  pipeline_.Submit(std::move(request));
+}
+
+void Connection::SubmitHeldReplies() {
+  if (session_.transaction) session_.transaction->answered = true;
+  std::unique_ptr<Request> request = shared_.pools.requests.Take();
+  request->reply = held_replies_.Take(/*transaction_is_open=*/session_.transaction != nullptr);
+  pipeline_.Submit(std::move(request));
+}
+
 void Connection::RefuseNext(std::string_view error) {
   next_->OnEnded(Status::Code::kBusy);
   next_->plan.Clear();
   if (!next_->bytes.empty()) next_->bytes = Buffer();
   next_->writer().Error(error);
-  pipeline_.Submit(std::move(next_));
+  Submit(std::move(next_));
 }
 
 void Connection::SubmitError(std::string_view error, std::string_view command_name) {
   std::unique_ptr<Request> request = shared_.pools.requests.Take();
   RefuseUnread(session_, command_name, error, *request);
-  pipeline_.Submit(std::move(request));
+  Submit(std::move(request));
 }
 
 void Connection::AfterCommands() {
@@ -275,6 +294,7 @@ void Connection::AfterCommands() {
   pipeline_.SetPatient(IsBulk() && (session_.bulk == true || burst_.is_long(input_.size())));
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
+  held_replies_.OnWaiting(/*for_input=*/wait_ == Wait::kInput && !session_.quitting);
   parser_.Trim();
   PauseOrRead();
   DeclareHeldSize();
@@ -341,7 +361,7 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + pipeline_.answered_size() + pipeline_.waiting_size() + unsent();
+         session_.held_size() + held_replies_.size() + pipeline_.answered_size() + pipeline_.waiting_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.

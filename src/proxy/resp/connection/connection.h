@@ -8,6 +8,7 @@
 #include "proxy/resp/connection/backlog.h"
 #include "proxy/resp/connection/burst.h"
 #include "proxy/resp/connection/connection_scheduler.h"
+#include "proxy/resp/connection/held_replies.h"
 #include "proxy/resp/connection/input_fence.h"
 #include "proxy/resp/connection/pipeline.h"
 #include "proxy/resp/syntax/parser.h"
@@ -86,6 +87,8 @@ class Connection final : io::Stream::Receiver,
   bool IsBulk() const;
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit);
+  void Submit(std::unique_ptr<Request> request);
+  void SubmitHeldReplies();
   void RefuseNext(std::string_view error);
   void SubmitError(std::string_view error, std::string_view command_name = "");
   void QuitWith(std::string_view error);
@@ -115,6 +118,7 @@ class Connection final : io::Stream::Receiver,
   Session session_;
   Parser parser_;
   Pipeline pipeline_;
+  HeldReplies held_replies_{shared_.loop, [this] { SubmitHeldReplies(); }};
   Buffer discarded_;
 
   ByteQueue input_;

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "proxy/resp/commands/watch_list.h"
+
+namespace weir::resp {
+
+// What was seen of a transaction, by which it is known if it comes again.
+class TransactionPrint {
+ public:
+  // Unless `is_whole`, some commands were refused, and their steps are missing. The conditions are
+  // those of its EXEC, and are not known if that was refused unread.
+  TransactionPrint(std::span<const Operation> steps, bool is_whole,
+                   std::optional<std::span<const Operation>> conditions);
+
+  // Not if it has conditions of its own, since a nil would then pass for a verdict on those.
+  bool MayRepeat(const TransactionPrint& earlier, const WatchList& its_watches) const;
+  size_t size() const { return steps_.size() * sizeof(uint64_t); }
+
+ private:
+  // All are hashes.
+  std::vector<uint64_t> steps_;
+  uint64_t group_ = 0;
+  std::optional<uint64_t> conditions_;  // The same for any order, and 0 for none.
+  bool is_whole_;
+};
+
+// The watches of a connection's transactions that were never judged. One that is sent again without
+// its WATCH still rests on what was read under that.
+class KeptWatches {
+ public:
+  // For each EXEC that follows a WATCH. The list is told later how it ended.
+  void Keep(TransactionPrint print, std::shared_ptr<WatchList> watches);
+  // For an EXEC that follows none. Null unless it repeats one that failed.
+  std::shared_ptr<WatchList> Find(const TransactionPrint& print) const;
+  bool ExpectsResend() const;
+
+  // About the memory that it takes.
+  size_t size() const { return size_; }
+
+ private:
+  struct Entry {
+    TransactionPrint print;
+    std::shared_ptr<WatchList> watches;
+
+    size_t size() const { return print.size() + watches->size(); }
+  };
+
+  std::vector<Entry> entries_;  // The oldest first.
+  size_t size_ = 0;
+};
+
+}  // namespace weir::resp
