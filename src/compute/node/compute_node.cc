@@ -114,6 +114,7 @@ class ComputeNode final : public Node {
  private:
   struct Lane {
     io::EventLoop* loop = nullptr;
+    std::unique_ptr<owner::ForbiddenWithdrawals> withdrawals;
     std::unique_ptr<owner::Service> owner;
   };
 
@@ -185,6 +186,7 @@ class ComputeNode final : public Node {
     const NodeOptions& node = options_.node;
     Lane& lane = lanes_.emplace_back();
     lane.loop = &AddLoop(lane_id, node.lanes);
+    lane.withdrawals = std::make_unique<owner::ForbiddenWithdrawals>(*lane.loop);
     lane.owner =
         owner::Service::Create(*lane.loop, directory_, *lease_holder_,
                                {.lane_id = lane_id,
@@ -208,7 +210,7 @@ class ComputeNode final : public Node {
     Lane& lane = lanes_[guest.lane % lanes_.size()];
     return {lane.loop, [&lane, guest](auto stream) {
               lane.owner->Accept(std::move(stream), guest.trusted,
-                                 guest.login ? owner::GuardFor(*guest.login) : nullptr);
+                                 guest.login ? owner::GuardFor(*guest.login, *lane.withdrawals) : nullptr);
             }};
   }
 

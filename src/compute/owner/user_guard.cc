@@ -1,6 +1,7 @@
 #include "compute/owner/user_guard.h"
 
 #include "compute/owner/short_lists.h"
+#include "protocol/log/retry_table.h"
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/permissions.h"
 
@@ -21,8 +22,6 @@ bool OwnsGroupOf(const io::User& user, std::string_view key) {
 
 Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
   const wire::Write& write = call.request;
-  // It applies nothing, and only settles whether an earlier attempt did.
-  if (write.withdrawn) return std::nullopt;
   thread_local std::vector<Operation> first;
   if (wire::DecodeOperations(write.operations, first, /*count_max=*/1))
     return wire::DenySteps(user, first);
@@ -115,11 +114,27 @@ Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
   }
 }
 
+bool IsWithdrawal(OwnerCall type, std::string_view fields) {
+  WithShortLists<wire::Write> call;
+  return type == OwnerCall::kWrite && Reader(fields).Message(call) && call.request.withdrawn;
+}
+
 }  // namespace
 
-rpc::Guard GuardFor(io::Login login) {
-  return [login = std::move(login)](uint8_t type, std::string_view fields) mutable {
-    return Deny(login.user(), OwnerCall{type}, fields);
+// Those of two periods fill half a table, which has forgotten the first by the end of the second.
+bool ForbiddenWithdrawals::TakeOne() {
+  if (loop_.now() >= period_end_) {
+    period_end_ = loop_.now() + 2 * wire::Write::kHorizonLag;
+    count_ = 0;
+  }
+  return ++count_ <= log::RetryTable::kClientCountMax / 4;
+}
+
+rpc::Guard GuardFor(io::Login login, ForbiddenWithdrawals& of_lane) {
+  return [login = std::move(login), &of_lane](uint8_t type, std::string_view fields) mutable {
+    Denial denial = Deny(login.user(), OwnerCall{type}, fields);
+    if (denial && IsWithdrawal(OwnerCall{type}, fields) && of_lane.TakeOne()) denial.reset();
+    return denial;
   };
 }
 

@@ -2,28 +2,43 @@
 
 #include <gtest/gtest.h>
 
+#include "common/rpc/test_loop.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
 namespace {
 
-template <class Request>
-bool Allows(const Request& request) {
-  const auto users = std::make_shared<io::Users>();
-  EXPECT_TRUE(users->Replace("user app on >pw ~a* %W~w* +@all").ok());
-  rpc::Guard guard = GuardFor(io::Login::For(users, "app", io::PasswordDigest("pw")).value());
-  return !guard(static_cast<uint8_t>(Request::kType), Encoded(request));
-}
+struct UserGuard : testing::Test {
+  UserGuard() { EXPECT_TRUE(users->Replace("user app on >pw ~a* %W~w* +@all").ok()); }
 
-TEST(UserGuard, LetsASnapshotBeClosedThatStartsJustAfterTheLongestKey) {
+  // On a new connection.
+  template <class Request>
+  bool Allows(const Request& request) {
+    rpc::Guard guard = GuardFor(io::Login::For(users, "app", digest).value(), withdrawals);
+    return !guard(static_cast<uint8_t>(Request::kType), Encoded(request));
+  }
+
+  bool AllowsWithdrawal(std::string_view key) {
+    Buffer steps;
+    wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = key});
+    return Allows(wire::Write{.operations = steps.view(), .in_doubt = true, .withdrawn = true});
+  }
+
+  const std::shared_ptr<io::Users> users = std::make_shared<io::Users>();
+  const std::string digest = io::PasswordDigest("pw");
+  rpc::TestLoop loop{1};
+  ForbiddenWithdrawals withdrawals{loop};
+};
+
+TEST_F(UserGuard, LetsASnapshotBeClosedThatStartsJustAfterTheLongestKey) {
   const std::string key(kKeySizeMax, 'a');
   EXPECT_TRUE(Allows(wire::Unpin{.key = key, .whole = {key + '\0', "b"}}));
   EXPECT_FALSE(Allows(wire::Unpin{.key = "a", .whole = {key + '\0', "b"}}));
   EXPECT_FALSE(Allows(wire::Unpin{.key = "x", .whole = {"x", "x"}}));
 }
 
-TEST(UserGuard, TellsTheWayToAnyKeyButHoldsOnlyTheUsersOwn) {
+TEST_F(UserGuard, TellsTheWayToAnyKeyButHoldsOnlyTheUsersOwn) {
   EXPECT_TRUE(Allows(wire::Hold{.key = "x", .route_only = true}));
   EXPECT_FALSE(Allows(wire::Hold{.key = "x"}));
   EXPECT_FALSE(Allows(wire::Hold{.key = "x", .freeze = true, .route_only = true}));
@@ -31,11 +46,20 @@ TEST(UserGuard, TellsTheWayToAnyKeyButHoldsOnlyTheUsersOwn) {
   EXPECT_TRUE(Allows(wire::Hold{.key = "w", .watch = true}));
 }
 
-TEST(UserGuard, LetsAForbiddenWriteBeWithdrawn) {
+TEST_F(UserGuard, LetsAForbiddenWriteBeWithdrawn) {
   Buffer steps;
   wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = "x", .value = "v"});
   EXPECT_FALSE(Allows(wire::Write{.operations = steps.view(), .in_doubt = true}));
   EXPECT_TRUE(Allows(wire::Write{.operations = steps.view(), .in_doubt = true, .withdrawn = true}));
+}
+
+TEST_F(UserGuard, ButNotSoManyThatARangeForgetsOtherClients) {
+  int count = 0;
+  while (count < 66'000 && AllowsWithdrawal("x")) ++count;
+  EXPECT_EQ(count, 16'384);
+  EXPECT_TRUE(AllowsWithdrawal("w"));
+  loop.RunFor(1min);
+  EXPECT_TRUE(AllowsWithdrawal("x"));
 }
 
 }  // namespace
