@@ -8,15 +8,14 @@ did one that was issued after the pause, in 4 of 4 runs. The tester also saw it 
 **Cause.** A write's number is the wall clock, and owners forget numbers after 30 s. The first poll finds the connection closed, so its writes are in doubt, and cannot get new numbers.
 The later write had an old number too: the clock was read once for each turn of the loop, and no turn begins between polls.
 
-**Fix.** Each write reads the clock.
+**Fix.** Each write reads the clock, which mends the later write. For the one from before the pause, a range now remembers its writes for an hour while its retry table has at most 32 KiB.
+That is about a thousand clients, or 2,500 writes whose results their clients have yet to confirm.
 
-**Still open.** The write from before the pause. If it was sent, only a table without a time limit could settle it. If it was not, the client could read its connections before it
-sends, and that was not tried.
+We had turned that down on paper, as it would "fail just the same on a busy range". But the table grows with the clients and the writes in flight, not with their rate.
 
-**Considered for 0.2.0, on paper.** None of these closes it. Noticing that a write never left would pass the open test, but not help a client that polled once before its pause.
-Forgetting clients only when the table is large would help on a quiet range, and fail just the same on a busy one. A thread in the library that polls for the program would not
-run while the whole process is stopped, and would break the rule that requests leave only inside `Poll()`.
+**What is left.** A pause of over an hour, or of over 30 s while the table is larger. Only a table without bounds could settle every such write, since a range cannot tell a client that pauses from one that has gone.
+Noticing that a write never left would not help a client that polled once before its pause. A thread that polls for the program would not run while the whole process is stopped.
 
-**Cost.** One more reading of the clock for each write.
+**Cost.** One more reading of the clock for each write. Up to 32 KiB more in a range's state, which each take-over copies.
 
-**Tests.** `WritesTest.AWriteThatIsIssuedAfterAPauseSurvivesALostConnection` fails without the fix. `tests/test_open_clients.py` shows what is open.
+**Tests.** `WritesTest.AWriteThatIsIssuedAfterAPauseSurvivesALostConnection`, `Retries.ASmallTableSettlesTheWritesOfAClientThatStoodStill` and `tests/test_slow_polls.py`. The scenario after the second shows what is left.

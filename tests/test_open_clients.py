@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cpp_program import build
 from greedy import ask, command, connections
 from open_bugs import open_bug, promise
 from waiting import wait_until
@@ -42,23 +41,6 @@ def test_a_client_that_pauses_through_a_stop_learns_that_its_write_won(cluster):
         assert cluster.patient().set("other", "v")
         result = client.communicate(timeout=60)[0]
     promise(result != "null\n", "the only SET NX of its key was told that it lost")
-
-
-@open_bug("owners forget a write that its client leaves open for over 30 s", race=True)
-def test_one_crash_gives_no_unknown_to_a_client_that_pauses_amid_a_write(new_cluster, tmp_path):
-    cluster = new_cluster
-    cluster.up(compute=1)
-    words = [build("paused_put", tmp_path), cluster.node("compute-0")["address"],
-             cluster.status()["cluster_id"]]
-    with subprocess.Popen(words, text=True, stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as client:
-        assert client.stdout.readline() == "issued\n"
-        cluster.kill("compute-0")
-        cluster.start("compute-0")
-        other, pause_ends = cluster.patient(), time.monotonic() + 45
-        wait_until(lambda: other.set("other", "v") and time.monotonic() > pause_ends)
-        result = client.communicate(timeout=60)[0]
-    promise(result == "known\n", "one node's failure gave UNKNOWN")
 
 
 @open_bug("a Redis client that sends too fast falls behind, and gets no BUSY", race=True)

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPeriod = 10s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kLargeSize = 256 * kKiB;
+// A small table costs little to keep, and a client may stand still amid a write.
+constexpr Duration kSmallTablesLag = 1h;
 
 }  // namespace
 
@@ -34,8 +36,10 @@ uint64_t Horizon::Highest() const {
 
 bool Horizon::table_is_large() const { return log_.retries().bytes() > kLargeSize; }
 
+bool Horizon::table_is_small() const { return log_.retries().bytes() <= Quota::kSmallSize; }
+
 void Horizon::Watch() {
-  if (log_.retries().bytes() > Quota::kSmallSize && !timer_.armed()) {
+  if (!table_is_small() && !timer_.armed()) {
     timer_.At(std::max(due_, loop_.now() + kRetryDelay));
   }
 }
@@ -44,7 +48,8 @@ void Horizon::RaiseIfDue() {
   if (loop_.now() < due_) return;
   due_ = loop_.now() + kPeriod;
   const uint64_t wall = loop_.WallTime();
-  const uint64_t by_clock = wall - std::min<uint64_t>(wall, wire::Write::kHorizonLag.count());
+  const Duration lag = table_is_small() ? kSmallTablesLag : wire::Write::kHorizonLag;
+  const uint64_t by_clock = wall - std::min<uint64_t>(wall, lag.count());
   const uint64_t wanted = std::max(by_clock, ByAge());
   if (wanted > log_.retries().horizon()) log_.Append(log::Kind::kHorizon, log::Horizon{wanted});
 }

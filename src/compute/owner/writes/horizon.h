@@ -7,8 +7,8 @@
 namespace weir::owner {
 
 // Logs the horizon, below which a range forgets its clients' writes. It trails this node's clock,
-// and stands still while it is ahead of that. A large table also loses what it has held for as long
-// as that lag, so that no wrong clock can keep it full.
+// by far more if the table is small, and stands still while it is ahead of that. A large table also
+// loses what it has held for as long as the lag, so that no wrong clock can keep it full.
 class Horizon {
  public:
   Horizon(io::Loop& loop, Replicator& log);
@@ -26,6 +26,7 @@ class Horizon {
     uint64_t number;
   };
 
+  bool table_is_small() const;
   bool table_is_large() const;
   uint64_t Highest() const;
   uint64_t ByAge();

@@ -1,5 +1,7 @@
 // A range's retry table stays small enough to be handed on, and always makes room again.
 
+#include <gtest/gtest-spi.h>
+
 #include "compute/owner/writes/number_limit.h"
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -20,7 +22,7 @@ class Retries : public Scenario {
     scene.Pass(11s);
     scene.Put("other", "");
     scene.Pass(1s);
-    began = horizon + wire::Write::kHorizonLag.count();
+    began = horizon + Duration(1h).count();
   }
 
   // By a new client, whose clock is that far ahead. It leaves a megabyte in the table.
@@ -112,6 +114,33 @@ TEST_F(Retries, SoIsOneThatMeetsATableWithNoRoomForAnyWrite) {
   EXPECT_TRUE(scene.Take({scene.first.range, scene.first.epoch + 1}));
 }
 
+TEST_F(Retries, ASmallTableSettlesTheWritesOfAClientThatStoodStill) {
+  Buffer steps;
+  wire::EncodeOperation(steps, {.kind = Operation::Kind::kAppend, .key = "log", .value = "x"});
+  wire::Write write{.client = ++client_count, .number = began, .operations = steps.view()};
+  ASSERT_TRUE(scene.Call(write));
+  for (int count = 0; count < 6; ++count) {
+    scene.Pass(11s);
+    scene.Put("other", "");
+  }
+  write.in_doubt = true;
+  EXPECT_TRUE(scene.Call(write));
+  EXPECT_EQ(scene.Get("log"), "x");
+  write.number = began + 1;  // Its first attempt never came.
+  EXPECT_TRUE(scene.Call(write));
+  EXPECT_EQ(scene.Get("log"), "xx");
+}
+
+TEST_F(Retries, OpenBugALargeOneDoesNot) {
+  Buffer steps;
+  wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = "other"});
+  FillTable(0s);
+  scene.Pass(45s);
+  const auto reply = scene.Call(wire::Write{
+      .client = ++client_count, .number = began, .operations = steps.view(), .in_doubt = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.has_value()), "reply");
+}
+
 TEST_F(Retries, AFullTableAgesWithoutWrites) {
   FillTable(0s);
   scene.Pass(41s);
@@ -138,11 +167,11 @@ TEST_F(Retries, ClientsWhoseClocksAreAheadAreForgottenToo) {
 }
 
 TEST_F(Retries, AHorizonThatIsAheadWaitsForTheClock) {
-  scene.compute().host().wall_offset += 5min;
+  scene.compute().host().wall_offset += 65min;
   scene.Pass(11s);
   scene.Put("other", "");
   scene.Pass(1s);
-  scene.compute().host().wall_offset -= 5min;
+  scene.compute().host().wall_offset -= 65min;
   const uint64_t ahead = horizon;
   ASSERT_GT(ahead, began + Duration(4min).count());
   scene.Pass(11s);
