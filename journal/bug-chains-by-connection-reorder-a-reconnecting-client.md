@@ -8,12 +8,12 @@ In 4 runs of 6 an abandoned `SET` replaced a later, acknowledged one. Before tha
 **Cause.** That fix gave each connection its own chain of writes for a group. The closed connection's write was still being retried, with a longer pause than the new connection's.
 We had judged the lost order harmless, since the manual does not promise it.
 
-**Fix.** A lane's connections share each chain again. So a waiting load again delays or refuses other writes of its group, which is the lesser harm.
+**Fix.** A lane's connections share each chain again. Writes now pass a waiting load [only if they have other keys](bug-a-waiting-load-harms-other-clients.md).
 
 Two other ways were considered and not built.
 
 - Stop retrying once the connection has gone. A write that is in doubt could still land late, and a client that only half closes would get `BUSY` at each fail-over.
 - Give own chains only to loads. A connection turns out to be a load only after its first writes have joined the shared chain, and it cannot leave that while any of them is open.
-  It would have to pause until they are answered. That is the next thing to try.
+  It would have to pause until they are answered, and a load that reconnects would still be reordered.
 
 **Test.** `PatientPartyTest.AtAPortALaterConnectionsWriteDoesNotOvertakeIt`.

@@ -1,13 +1,14 @@
-"""Loads through `redis-cli --pipe`, which sends nothing again."""
+"""Loads that, like `redis-cli --pipe`, send nothing again."""
 
 import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from random import Random
 from unittest import mock
 
 from greedy import MIB, command
 from preload import preload
+from waiting import wait_until
 
 
 def test_two_loads_at_once_arrive_whole_on_disks_that_cannot_keep_up(new_cluster, tmp_path):
@@ -34,3 +35,27 @@ def test_two_loads_at_once_arrive_whole_on_disks_that_cannot_keep_up(new_cluster
     for name in "ab":
         assert client.get(name) == letters
         assert len(list(client.scan_iter(f"{name}/*", 100))) == count
+
+
+def errors_of(client, commands):
+    pipe = client.pipeline(transaction=False)
+    for command in commands:
+        pipe.execute_command(*command)
+    return [reply for reply in pipe.execute(raise_on_error=False) if isinstance(reply, Exception)]
+
+
+def test_deletes_go_on_beside_a_load_that_waits_for_full_disks(new_cluster):
+    new_cluster.up(compute=1, compute_lanes=1, disk_limit="24MiB",
+                   compute_args="--lease-timeout=60s")
+    client = new_cluster.redis()
+    wait_until(lambda: "full" in str(errors_of(client, [("SET", os.urandom(8).hex(),
+                                                         os.urandom(100_000))]))
+               and new_cluster.status()["ranges"][0]["full"], pause=0)
+    errors = []
+    with ThreadPoolExecutor(1) as pool:
+        load = pool.submit(errors_of, new_cluster.redis(),
+                           [("SET", f"{{g}}{number}", os.urandom(100_000)) for number in range(100)])
+        while not wait([load], timeout=0.05).done:
+            errors += errors_of(client, [("DEL", "{g}other")])
+    assert load.result()
+    assert not errors

@@ -29,7 +29,9 @@ struct Call {
   wire::OwnerCall type;
   std::string key;
   std::string value;  // Of a write's first step.
+  uint64_t number = 0;
   uint64_t floor_distance = 0;
+  bool in_doubt = false;
   bool withdrawn = false;
   bool presence_only = false;
   bool freeze = false;
@@ -254,6 +256,8 @@ class TestCluster {
       call.key = StepsOf(request).front().key;
       call.value = StepsOf(request).front().value;
       call.floor_distance = request.floor_distance;
+      call.number = request.number;
+      call.in_doubt = request.in_doubt;
       call.withdrawn = request.withdrawn;
     }
   }

@@ -22,6 +22,8 @@ struct InFlight {
   size_t count = 0;
   // No call's patience ends before this.
   Duration expiry = Duration::max();
+  // When one of the oldest calls was last served. The later ones may merely queue behind those.
+  Instant advanced_at = Instant::min();
   Flows flows;
   SendQueue send_queue;
   Credit credit;
@@ -57,7 +59,7 @@ class PendingCall {
   // Whether the attempt is sheddable. A call for which that is unwelcome never sets `may_shed_`.
   bool may_shed_ = false;
   rpc::Sheddable sheddable_ = rpc::Sheddable::kNo;
-  // Its attempt outlasts its patience while the link carries large replies.
+  // Its attempt outlasts its patience while the link carries large replies, or earlier calls'.
   bool waits_for_bulk_ = false;
 
  private:
@@ -89,6 +91,7 @@ class Dispatcher {
 
   // For the pending calls that are started from now on.
   void ActFor(uint64_t party) { party_ = party; }
+  uint64_t party() const { return party_; }
   // Whether a call for that key is to be refused, because its owner or the way there is overloaded.
   // The program has yet to hear of `refused_count` earlier refusals.
   bool Sheds(std::string_view key, size_t refused_count);

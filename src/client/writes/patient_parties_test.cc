@@ -8,6 +8,16 @@ struct PatientPartyTest : testing::Test, TestCluster {
     router->ActFor(7);
     router->patient_parties().Set(7, loop.now() + length);
   }
+
+  // The connection breaks at the first write. The owner then refuses all for so long.
+  void BreakAndRefuseFor(Duration length, Code refusal) {
+    script = [=, this, end = loop.now() + length, is_first = true](const Call& call) mutable {
+      if (call.value.empty() || loop.now() >= end) return call.Serve();
+      if (std::exchange(is_first, false)) return loop.Break("a");
+      if (!call.in_doubt) return call.Fail(refusal);
+      call.server->Reply(call.to, wire::Write::Reply{wire::kRefusedOutcomes});
+    };
+  }
 };
 
 TEST_F(PatientPartyTest, ItsWritesWaitForABusyOwnerAndKeepTheirOrder) {
@@ -81,6 +91,27 @@ TEST_F(PatientPartyTest, AWriteWaitsOnAlthoughTheOneBehindItIsInDoubt) {
   Put("k", "1");
   EXPECT_EQ(Await(Put("k", "2")), kOk);
   EXPECT_EQ(applied, (Rows{{"k", "1"}, {"k", "2"}}));
+}
+
+TEST_F(PatientPartyTest, ItsWritesInDoubtWaitForABusyOwnerToo) {
+  BePatientFor(1min);
+  BreakAndRefuseFor(7s, Code::kBusy);
+  const Answer& first = Put("k", "1");
+  EXPECT_EQ(Await(Put("k", "2")), kOk);
+  EXPECT_EQ(first.code, kOk);
+  EXPECT_EQ(applied, (Rows{{"k", "1"}, {"k", "2"}}));
+}
+
+TEST_F(PatientPartyTest, AndAreSettledOnceWaitingIsNoUse) {
+  for (const auto& [patience, refusal, wait] : {std::tuple(8s, Code::kBusy, 8s),
+                                                {60s, Code::kBusy, 20s},
+                                                {60s, Code::kTooLarge, 0s}}) {
+    BePatientFor(patience);
+    BreakAndRefuseFor(1min, refusal);
+    const Answer& answer = Put("k", "1");
+    EXPECT_EQ(Await(answer), kBusy);
+    EXPECT_NEAR(answer.wait / 1ms, wait / 1ms, 200);
+  }
 }
 
 }  // namespace

@@ -63,22 +63,33 @@ class Writes::Write final : public PendingCall {
     // Under its old number it would hold back the floor, and so what all owners must remember.
     if (std::exchange(put_off_, false) && before_ == nullptr && FirstUnrefused() == nullptr)
       writes_.Renumber(*this);
+    if (writes_.AwaitsOtherBranch(*this)) {
+      Prolong();
+      return false;
+    }
     return !stale_ || TryRenumber();
   }
+
+  uint64_t chain() const { return group_ + branch_; }
 
   bool fenced() const {
     return lease_period_ != lease::kNoLeasePeriod && writes_.deadlines_->HasEnded(lease_period_);
   }
 
+  bool withdrawn() const { return uncertain_ && (fenced() || denial_ != nullptr); }
+
+  // Whether it would rather wait for a busy owner than be refused.
+  bool IsPatient() const {
+    const Instant now = writes_.loop_.now();
+    return !hopeless_ && !withdrawn() && patience_.waiting != 0ns &&
+           now - began_ < kProlongationMax && writes_.patient_parties_.Contains(party_, now);
+  }
+
   // Starts a patient party's write on its patience anew. False if it is to end as any other would.
   bool Prolong() {
-    const Instant now = writes_.loop_.now();
-    const Duration age = now - began_;
-    if (uncertain_ || patience_.waiting == 0ns || age >= kProlongationMax ||
-        !writes_.patient_parties_.Contains(party_, now)) {
-      return false;
-    }
-    patience_ = {age + kRefusedPatience, age + kUncertainPatience};
+    if (!IsPatient()) return false;
+    const Duration age = writes_.loop_.now() - began_;
+    patience_ = {age + (uncertain_ ? kUncertainPatience : kRefusedPatience), age + kUncertainPatience};
     put_off_ = true;
     return true;
   }
@@ -129,16 +140,17 @@ class Writes::Write final : public PendingCall {
                     .after_distance = number_ - sent_after_,
                     .operations = operations_,
                     .party = party_,
-                    .in_doubt = uncertain_,
+                    // The owner would log a refusal, after which it cannot be sent again.
+                    .in_doubt = uncertain_ && !IsPatient(),
                     .lease_period = lease_period_,
                     .deadline = deadline,
-                    .withdrawn = uncertain_ && (fenced() || denial_ != nullptr),
+                    .withdrawn = withdrawn(),
                     .unreached = std::move(unreached)},
         [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
-    if (behind_ == nullptr) writes_.chain_ends_.prefetch(group_);
+    if (behind_ == nullptr) writes_.chain_ends_.prefetch(chain());
     Code code = result.code;
     const bool refused_for_good = result.ok() && result.reply.outcomes == wire::kRefusedOutcomes;
     std::optional<Status> status;
@@ -158,7 +170,8 @@ class Writes::Write final : public PendingCall {
       return status ? End(*status, writes_.outcomes_) : EndAsRefused();
     }
     if (code == Code::kDenied && uncertain_) denial_ = std::make_unique<std::string>(result.detail);
-    const bool waits = uncertain_ || ((code == Code::kBusy || !IsFinal(code)) && Prolong());
+    hopeless_ |= code == Code::kStaleNumber ? uncertain_ : IsFinal(code) && code != Code::kBusy;
+    const bool waits = Prolong() || uncertain_;
     if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
         ShedRestOfChain();
@@ -211,6 +224,7 @@ class Writes::Write final : public PendingCall {
     share_.Return();
     if (given_up_) {
       bytes_.Drop();
+      operations_ = {};
       writes.dispatcher_.Wake();
     } else {
       writes.Remove(*this);
@@ -233,6 +247,8 @@ class Writes::Write final : public PendingCall {
   Write* higher_ = nullptr;
   uint64_t number_ = 0;
   uint64_t group_ = 0;
+  Fork::Serial issue_ = 0;
+  Fork::Branch branch_ = 0;
   // And in its chain.
   Write* before_ = nullptr;
   Write* behind_ = nullptr;
@@ -246,6 +262,7 @@ class Writes::Write final : public PendingCall {
   bool was_out_of_order_ = false;
   bool shed_ = false;       // See ShedRestOfChain().
   bool put_off_ = false;    // It was prolonged since its last attempt.
+  bool hopeless_ = false;   // It was refused for a cause that no waiting mends.
   bool stale_ = false;      // It needs a new number, and may have one.
   bool uncertain_ = false;  // Some attempt may take effect.
   bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
@@ -289,19 +306,56 @@ void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& all
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
     chain_ends_.rehash(0);
   }
-  Write*& chain_end = chain_ends_[group];
-  if (chain_end != nullptr) {
-    PrefetchLine(chain_end);
-    PrefetchFromTo(&chain_end->number_, &chain_end->attempt_);
+  if (const auto found = chain_ends_.find(group); found != chain_ends_.end()) {
+    PrefetchLine(found->second);
+    PrefetchFromTo(&found->second->number_, &found->second->attempt_);
   }
   const auto place = unresolved_.Add(*this, steps, size, allowance, std::move(done));
   Write& write = unresolved_[place];
   write.place_ = place;
   Number(write);
   write.group_ = group;
-  write.before_ = std::exchange(chain_end, &write);
+  write.issue_ = started_count_;
+  if (origin_ != nullptr) ChooseBranch(write);
+  write.before_ = std::exchange(chain_ends_[write.chain()], &write);
   if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
+}
+
+void Writes::ChooseBranch(Write& write) {
+  const uint64_t party = dispatcher_.party();
+  if (!forks_.contains(write.group_)) {
+    if (!EndsWithLoad(write.group_) || patient_parties_.Contains(party, loop_.now())) return;
+    for (const Write* old = chain_ends_[write.group_]; old != nullptr; old = old->before_)
+      forks_[write.group_].Add(old->issue_, 0, Fork::TagsOf(old->party_, old->operations_));
+  }
+  Fork& fork = forks_[write.group_];
+  Fork::Tags tags = Fork::TagsOf(party, write.operations_);
+  const std::optional<Fork::Branch> shared = fork.BranchFor(tags);
+  write.branch_ = shared.value_or(fork.newest_branch());
+  if (!shared && EndsWithLoad(write.chain())) write.branch_ = fork.AddBranch();
+  fork.Add(write.issue_, write.branch_, std::move(tags));
+}
+
+bool Writes::EndsWithLoad(uint64_t chain) const {
+  const auto end = chain_ends_.find(chain);
+  return end != chain_ends_.end() && patient_parties_.Contains(end->second->party_, loop_.now());
+}
+
+bool Writes::AwaitsOtherBranch(const Write& write) {
+  if (forks_.empty()) return false;
+  const auto fork = forks_.find(write.group_);
+  const bool awaits = fork != forks_.end() && fork->second.AwaitsOtherBranch(write.issue_);
+  any_awaits_branch_ |= awaits;
+  return awaits;
+}
+
+void Writes::LeaveFork(const Write& write) {
+  const auto fork = forks_.find(write.group_);
+  if (fork == forks_.end()) return;
+  fork->second.Remove(write.issue_);
+  if (fork->second.empty()) forks_.erase(fork);
+  if (std::exchange(any_awaits_branch_, false)) dispatcher_.Wake();
 }
 
 void Writes::Run(Callback& done, Status status, std::span<const Outcome> outcomes) {
@@ -354,7 +408,9 @@ void Writes::RaiseNumbersPast(std::string_view stale_detail) {
   // No owner admits that much, and numbers that followed it could wrap around.
   constexpr uint64_t kFloorMax = UINT64_MAX - Duration(std::chrono::years(10)).count();
   if (!Decode(stale_detail, floor) || floor > kFloorMax) return;
-  const uint64_t owners_time = floor + wire::Write::kHorizonLag.count();
+  // A floor that no clock reads trails none, and may lie just under the highest number admitted.
+  const Duration lag = floor <= uint64_t{INT64_MAX} ? wire::Write::kHorizonLag : 0ns;
+  const uint64_t owners_time = floor + lag.count();
   const uint64_t own_time = loop_.WallTime();
   if (owners_time > own_time) clock_offset_ = std::max(clock_offset_, owners_time - own_time);
 }
@@ -378,10 +434,11 @@ void Writes::Remove(Write& write) {
     write.behind_->before_ = write.before_;
     dispatcher_.WakeFor(*write.behind_);
   } else if (write.before_ != nullptr) {
-    chain_ends_[write.group_] = write.before_;
+    chain_ends_[write.chain()] = write.before_;
   } else {
-    chain_ends_.erase(write.group_);
+    chain_ends_.erase(write.chain());
   }
+  if (!forks_.empty()) LeaveFork(write);
   Unlist(write);
   unresolved_.Remove(write.place_);
 }

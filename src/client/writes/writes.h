@@ -7,6 +7,7 @@
 #include "client/allowance.h"
 #include "client/routing/dispatcher.h"
 #include "client/writes/deadlines.h"
+#include "client/writes/fork.h"
 #include "client/writes/patient_parties.h"
 #include "common/base/buffer.h"
 #include "common/base/slab.h"
@@ -18,6 +19,7 @@ namespace weir::client {
 //
 // A chain is the unresolved writes of one group. The floor is the lowest number that is still
 // awaited; every attempt carries it, and a range that has logged it refuses all lower numbers.
+// Behind a patient party a chain may Fork, and each branch is then a chain.
 //
 // 1. Numbers rise along each chain, and every attempt names the write before it in the chain.
 // 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
@@ -50,6 +52,11 @@ class Writes {
   uint64_t BarrierFor(std::span<const Operation> steps) const;
   bool FloorHasPassed(uint64_t number) const;
   void RaiseNumbersPast(std::string_view stale_detail);
+  // Before the write joins its chain.
+  void ChooseBranch(Write& write);
+  bool EndsWithLoad(uint64_t chain) const;
+  bool AwaitsOtherBranch(const Write& write);
+  void LeaveFork(const Write& write);
   void Number(Write& write);
   void Unlist(Write& write);
   void Renumber(Write& first);
@@ -72,8 +79,10 @@ class Writes {
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
   Write* lowest_ = nullptr;
   Write* highest_ = nullptr;
-  // The end of each chain, by the hash of its group. A collision only makes a write wait.
+  // The end of each chain, by its group's hash plus its branch. A collision only makes a write wait.
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;
+  absl::flat_hash_map<uint64_t, Fork> forks_;  // By the hash of their group.
+  bool any_awaits_branch_ = false;
   // The highest numbers that have ended as unknown.
   uint64_t last_unknown_ = 0;
   uint64_t last_unknown_erase_ = 0;

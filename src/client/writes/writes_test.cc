@@ -199,6 +199,14 @@ TEST_F(WritesTest, ASlowClockCostsOneRoundOfNewNumbers) {
   EXPECT_EQ(call_counts[kWrite], 7);
 }
 
+TEST_F(WritesTest, AHorizonJustUnderTheHighestNumberShutsNobodyOut) {
+  horizon = uint64_t{INT64_MAX} + 2 * loop.WallTime();
+  script = [&](const Call& call) {
+    call.number > horizon + Duration(1s).count() ? call.Fail(Code::kBusy) : call.Serve();
+  };
+  EXPECT_EQ(Await(Put("k", "1")), kOk);
+}
+
 TEST_F(WritesTest, AnUncertainWriteKeepsItsStaleNumber) {
   Next(kWrite, 1, [&](const Call& call) {
     call.ServeWithoutReply();
