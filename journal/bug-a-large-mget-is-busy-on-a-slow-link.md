@@ -14,9 +14,11 @@
 It now asks only whether the key is there, but that changed nothing in this run. Lookups also time out after 3 s while their values are on the way, and the next round waited behind those.
 So such a round now counts as progress if its link received 1 MiB, for 24 MiB in all at most. All 3 then succeeded, in 9 to 12 s.
 
-**What is left.** At 12 Mbit/s, two took 28 and 50 s, and the third was refused. The first round still asks for 256 values of unknown size.
+**On the slowest.** At 12 Mbit/s one of three was still refused. That ended when reads came to [wait while a large reply arrives](bug-a-large-transaction-stops-a-distant-reader.md): 20 values of 1 MB took 14 s, and 84 s at 2 Mbit/s.
+A developer (a model) then found that 300 values of 20 KB still got `BUSY` at 2 Mbit/s, as no one reply was large. Now a read also waits while the oldest calls on its link keep being served.
+Those took 25 s, and 600 took 50, which is the link's speed. The cost is that a read behind such a queue waits, where it got `BUSY` after 3 s.
 
-**Test.** `src/client/reads/multi_get_test.cc`.
+**Tests.** `src/client/reads/multi_get_test.cc`, `DispatcherTest.ReadsWaitWhileASlowLinkBringsTheAnswersAheadOfThem` and `tests/test_slow_links.py`.
 
 **Under TSan.** `test_stock_clients` reads 20 MiB over TLS, and failed twice in CI with this refusal. I first blamed the new fence, and a longer lease did not help.
 On two cores that other tests were using too, it passed 0 of 3 runs without the first fix, and 2 of 4 with it. The first fix judged each refusal as it came, and a refused `MGET` left its other lookups running for the next try to wait behind.

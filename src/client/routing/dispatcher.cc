@@ -27,6 +27,9 @@ constexpr Duration kOverdue = 16ms;
 // A call waits for large replies in such steps, and so long in all.
 constexpr Duration kBulkWait = 50ms;
 constexpr Duration kBulkWaitMax = 10min;
+// Calls that are sent so close together are answered in any order.
+constexpr Duration kBatchTime = 100ms;
+constexpr Duration kAdvanceGapMax = 1s;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
 
@@ -83,7 +86,10 @@ void Dispatcher::Wait(PendingCall& pending_call) {
 
 Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Link& link = *pending_call.link_;
-  Credit& credit = pending_call.in_flight_->credit;
+  InFlight& lane = *pending_call.in_flight_;
+  if (code == Code::kOk && pending_call.waits_for_bulk_ && pending_call.sent_ < lane.oldest->sent_ + kBatchTime)
+    lane.advanced_at = loop_.now();
+  Credit& credit = lane.credit;
   if (code == Code::kOk) credit.OnServed();
   if (code == Code::kOverloaded) credit.OnRefused(loop_.now());
   EndAttempt(pending_call);
@@ -169,9 +175,10 @@ void Dispatcher::Review(InFlight& in_flight) {
   if (!suspect && clock_ < in_flight.expiry) return;
   reviewed_count_ += in_flight.count;
   in_flight.expiry = Duration::max();
+  const bool is_arriving = in_flight.link.carries_bulk() || loop_.now() < in_flight.advanced_at + kAdvanceGapMax;
   for (PendingCall* next = in_flight.oldest; next != nullptr;) {
     PendingCall& pending_call = *std::exchange(next, next->newer_);
-    if (pending_call.waits_for_bulk_ && in_flight.link.carries_bulk()) {
+    if (pending_call.waits_for_bulk_ && is_arriving) {
       Duration& total = pending_call.patience_.total;
       total = std::clamp(clock_ - pending_call.started_ + kBulkWait, total, kBulkWaitMax);
     }

@@ -40,6 +40,15 @@ TEST_F(DispatcherTest, OneUnansweredCallAmongManyEndsWithItsPatience) {
   EXPECT_GE(lost.wait, 2990ms);
 }
 
+TEST_F(DispatcherTest, ReadsWaitWhileASlowLinkBringsTheAnswersAheadOfThem) {
+  script = [this, link_is_free = loop.now()](const Call& call) mutable {
+    link_is_free = std::max(link_is_free, loop.now()) + (call.presence_only ? 0ms : 80ms);
+    After(link_is_free - loop.now(), [call] { call.Serve(); });
+  };
+  for (int count = 0; count < 255; ++count) Get("k");
+  EXPECT_EQ(Await(Get("k")), kOk);
+}
+
 // The owner answers 50 writes a millisecond. Once it is 20 ms behind, it refuses all that it may.
 struct SheddingTest : DispatcherTest {
   SheddingTest() {
