@@ -39,8 +39,8 @@ def test_two_loads_at_once_arrive_whole_on_disks_that_cannot_keep_up(new_cluster
 
 def errors_of(client, commands):
     pipe = client.pipeline(transaction=False)
-    for command in commands:
-        pipe.execute_command(*command)
+    for words in commands:
+        pipe.execute_command(*words)
     return [reply for reply in pipe.execute(raise_on_error=False) if isinstance(reply, Exception)]
 
 
@@ -54,7 +54,7 @@ def test_deletes_go_on_beside_a_load_that_waits_for_full_disks(new_cluster):
     errors = []
     with ThreadPoolExecutor(1) as pool:
         load = pool.submit(errors_of, new_cluster.redis(),
-                           [("SET", f"{{g}}{number}", os.urandom(100_000)) for number in range(100)])
+                           [("SET", f"{{g}}{key}", os.urandom(100_000)) for key in range(100)])
         while not wait([load], timeout=0.05).done:
             errors += errors_of(client, [("DEL", "{g}other")])
     assert load.result()

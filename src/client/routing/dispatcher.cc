@@ -87,7 +87,8 @@ void Dispatcher::Wait(PendingCall& pending_call) {
 Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Link& link = *pending_call.link_;
   InFlight& lane = *pending_call.in_flight_;
-  if (code == Code::kOk && pending_call.waits_for_bulk_ && pending_call.sent_ < lane.oldest->sent_ + kBatchTime)
+  if (code == Code::kOk && pending_call.waits_for_bulk_ &&
+      pending_call.sent_ < lane.oldest->sent_ + kBatchTime)
     lane.advanced_at = loop_.now();
   Credit& credit = lane.credit;
   if (code == Code::kOk) credit.OnServed();
@@ -175,7 +176,8 @@ void Dispatcher::Review(InFlight& in_flight) {
   if (!suspect && clock_ < in_flight.expiry) return;
   reviewed_count_ += in_flight.count;
   in_flight.expiry = Duration::max();
-  const bool is_arriving = in_flight.link.carries_bulk() || loop_.now() < in_flight.advanced_at + kAdvanceGapMax;
+  const bool is_arriving =
+      in_flight.link.carries_bulk() || loop_.now() < in_flight.advanced_at + kAdvanceGapMax;
   for (PendingCall* next = in_flight.oldest; next != nullptr;) {
     PendingCall& pending_call = *std::exchange(next, next->newer_);
     if (pending_call.waits_for_bulk_ && is_arriving) {

@@ -103,9 +103,8 @@ TEST_F(PatientPartyTest, ItsWritesInDoubtWaitForABusyOwnerToo) {
 }
 
 TEST_F(PatientPartyTest, AndAreSettledOnceWaitingIsNoUse) {
-  for (const auto& [patience, refusal, wait] : {std::tuple(8s, Code::kBusy, 8s),
-                                                {60s, Code::kBusy, 20s},
-                                                {60s, Code::kTooLarge, 0s}}) {
+  for (const auto& [patience, refusal, wait] :
+       {std::tuple(8s, Code::kBusy, 8s), {60s, Code::kBusy, 20s}, {60s, Code::kTooLarge, 0s}}) {
     BePatientFor(patience);
     BreakAndRefuseFor(1min, refusal);
     const Answer& answer = Put("k", "1");

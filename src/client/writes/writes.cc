@@ -89,7 +89,8 @@ class Writes::Write final : public PendingCall {
   bool Prolong() {
     if (!IsPatient()) return false;
     const Duration age = writes_.loop_.now() - began_;
-    patience_ = {age + (uncertain_ ? kUncertainPatience : kRefusedPatience), age + kUncertainPatience};
+    patience_ = {age + (uncertain_ ? kUncertainPatience : kRefusedPatience),
+                 age + kUncertainPatience};
     put_off_ = true;
     return true;
   }

@@ -79,7 +79,8 @@ class Writes {
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
   Write* lowest_ = nullptr;
   Write* highest_ = nullptr;
-  // The end of each chain, by its group's hash plus its branch. A collision only makes a write wait.
+  // The end of each chain, by its group's hash plus its branch. A collision only makes a write
+  // wait.
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;
   absl::flat_hash_map<uint64_t, Fork> forks_;  // By the hash of their group.
   bool any_awaits_branch_ = false;

@@ -209,8 +209,9 @@ class ComputeNode final : public Node {
     if (guest.service != io::Service::kOwner) return {};
     Lane& lane = lanes_[guest.lane % lanes_.size()];
     return {lane.loop, [&lane, guest](auto stream) {
-              lane.owner->Accept(std::move(stream), guest.trusted,
-                                 guest.login ? owner::GuardFor(*guest.login, *lane.withdrawals) : nullptr);
+              lane.owner->Accept(
+                  std::move(stream), guest.trusted,
+                  guest.login ? owner::GuardFor(*guest.login, *lane.withdrawals) : nullptr);
             }};
   }
 

@@ -198,7 +198,8 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
 std::string Handshake::SealingKey(const std::string& password_digest) const {
   const size_t peers_start = side_ == Side::kCaller ? sizeof(Greeting) : 0;
   const auto peer = Front<Greeting>(std::string_view(both_greetings_).substr(peers_start));
-  const std::string secret = version_ >= kKeyExchangeVersion ? exchange_->SecretWith(peer.nonce) : "";
+  const std::string secret =
+      version_ >= kKeyExchangeVersion ? exchange_->SecretWith(peer.nonce) : "";
   return Sign(password_digest, "weir password" + both_greetings_ + binding_ + secret);
 }
 

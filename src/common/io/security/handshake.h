@@ -85,8 +85,8 @@ class Handshake {
   bool peer_certified_ = false;
   Outcome outcome_{};
   std::string proven_credential_;
-  std::string user_;           // Empty for the default one.
-  std::string user_password_;  // Only a caller has it.
+  std::string user_;                     // Empty for the default one.
+  std::string user_password_;            // Only a caller has it.
   std::optional<KeyExchange> exchange_;  // Unless it is a caller without a named user.
   std::optional<Login> login_;
   bool trusted_ = false;

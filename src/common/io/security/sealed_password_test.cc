@@ -35,8 +35,9 @@ bool AdmitsHolderOfHash(std::string_view password, uint16_t version) {
   const std::string greetings = GreetingsOf(opening, node.opening());
   const std::string secret = version < 12 ? "" : SecretOf(exchange, node);
   const std::string hash = PasswordDigest("true");
-  const std::string proofs = std::string(32, '\0') + Sign(hash, "weir caller" + greetings) +
-                             SealPassword(Sign(hash, "weir password" + greetings + secret), password);
+  const std::string proofs =
+      std::string(32, '\0') + Sign(hash, "weir caller" + greetings) +
+      SealPassword(Sign(hash, "weir password" + greetings + secret), password);
   EXPECT_TRUE(Feed(node, opening + proofs).ok());
   EXPECT_EQ(node.wanted(), 0);
   EXPECT_EQ(node.Verdict(true).substr(1) != std::string(32, '\0'), node.admission().ok());
@@ -57,7 +58,9 @@ std::string Unsealed(bool poses_as_node) {
   const std::string opening = OpeningOf(Handshake(Handshake::Side::kNode, {}), nodes);
   Handshake caller(Handshake::Side::kCaller, {.password = "true", .user = "u"});
   const std::string sent = Feed(caller, opening).value();
-  const std::string key = Sign(PasswordDigest("true"), "weir password" + GreetingsOf(caller.opening(), opening) + (poses_as_node ? SecretOf(nodes, caller) : ""));
+  const std::string key =
+      Sign(PasswordDigest("true"), "weir password" + GreetingsOf(caller.opening(), opening) +
+                                       (poses_as_node ? SecretOf(nodes, caller) : ""));
   return UnsealPassword(key, sent.substr(sent.size() - kSealedPasswordSize));
 }
 

@@ -14,9 +14,9 @@ namespace weir::resp {
 // The commands queued since MULTI.
 struct Transaction {
   Plan plan;
-  size_t size = 0;      // As its limit counts it.
-  bool doomed = false;  // A command was refused, so EXEC will be.
-  bool invalid = false;  // And it would be each time.
+  size_t size = 0;        // As its limit counts it.
+  bool doomed = false;    // A command was refused, so EXEC will be.
+  bool invalid = false;   // And it would be each time.
   bool answered = false;  // The reply to its MULTI is not held back.
 };
 

@@ -59,7 +59,9 @@ class WatchList {
   bool expects_resend() const { return exec_failed_ && !doomed_ && HasAllIds(); }
   bool spent() const { return doomed_ || (exec_ended_ && !expects_resend()); }
   // Of its first key.
-  std::string_view group() const { return entries_.empty() ? "" : GroupOf(entries_.begin()->first); }
+  std::string_view group() const {
+    return entries_.empty() ? "" : GroupOf(entries_.begin()->first);
+  }
 
   void AddChecks(std::vector<Operation>& steps) const {
     for (const auto& [key, entry] : entries_) {

@@ -361,7 +361,8 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + held_replies_.size() + pipeline_.answered_size() + pipeline_.waiting_size() + unsent();
+         session_.held_size() + held_replies_.size() + pipeline_.answered_size() +
+         pipeline_.waiting_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
