@@ -35,7 +35,7 @@ def test_a_first_write_outlasts_a_fail_over_whatever_the_clocks(new_cluster, tmp
     cluster = new_cluster
     cluster.up(compute_lanes=1, proxies=1)
     cluster.kill("proxy-0")
-    with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT="-120"):
+    with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT="-7200"):
         preload("skewed_clock", tmp_path)
         cluster.start("proxy-0")
     cluster.run("move", "trip", "compute-1")
