@@ -1,5 +1,7 @@
 #include "client/witnesses.h"
 
+#include <fmt/core.h>
+
 #include <ranges>
 
 #include "protocol/wire/owner_calls.h"
@@ -12,6 +14,8 @@ constexpr size_t kOverdueCount = 4;
 constexpr Duration kLateAfter = 40ms;
 // After a partition, TCP alone would take about as long again to resend.
 constexpr Duration kSilenceMax = 1s;
+// A witness that steps in can rule out a pause only if its clock was read before.
+constexpr Duration kSpareReadingPeriod = 5s;
 constexpr Duration kRosterPeriod = 1s;
 
 Gauge known_nodes("weir_proxy_known_nodes", "Compute nodes that this proxy has heard of.");
@@ -38,7 +42,9 @@ Witnesses::Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNo
 void Witnesses::Ask(Urgency urgency, const OnAnswer& on_answer) {
   const bool overdue = urgency == Urgency::kOverdue;
   const size_t count = overdue ? kOverdueCount : kUsualCount;
-  AskFirst(nodes_, count, urgency, on_answer);
+  const bool asks_spares = overdue || loop_.now() >= next_spare_reading_;
+  if (asks_spares && !nodes_.empty()) next_spare_reading_ = loop_.now() + kSpareReadingPeriod;
+  AskFirst(nodes_, asks_spares ? kOverdueCount : count, urgency, on_answer);
   AskFirst(seeds_, overdue || nodes_.size() < kUsualCount ? count : 0, urgency, on_answer);
 }
 
@@ -77,7 +83,8 @@ void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer
                                  lease::Distance(reply.asked, reply.answered)};
     // As if the question had taken no time on its way, which errs early.
     const Instant at = asked + lease::Distance(reply.asked, reply.contact);
-    on_answer(witness.address(), reading,
+    // Each lane has a clock of its own.
+    on_answer(fmt::format("{}/{}", witness.address(), witness.caller.endpoint().lane), reading,
               {std::min(at, reading.answered), reply.unreached, reply.stranded});
     AskForRoster(witness);
   });

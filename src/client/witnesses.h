@@ -55,6 +55,7 @@ class Witnesses {
   // Kept apart, because a seed may be another name of one of those.
   std::list<Witness> seeds_;
   Instant next_roster_;
+  Instant next_spare_reading_;
   Gauge::Part known_count_;
   absl::Status obstacle_ = absl::UnavailableError("no node answered");
 };

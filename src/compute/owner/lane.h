@@ -8,6 +8,7 @@
 #include "common/base/quota.h"
 #include "common/rpc/server.h"
 #include "compute/owner/expiry/node_clock.h"
+#include "compute/owner/pause_gate.h"
 #include "compute/owner/replication/peer.h"
 #include "compute/owner/service.h"
 #include "compute/owner/writes/sessions.h"
@@ -26,13 +27,14 @@ struct Lane {
   lease::LeaseHolder& lease_holder;
   const Options options;
   rpc::Server server;
-  Sessions sessions{loop, server};
+  // Of the requests that wait for a range to be served, or at the gate.
+  size_t parked_bytes = 0;
+  Sessions sessions{loop, server, lease_holder.lease_periods()};
+  PauseGate pause_gate{loop, server, lease_holder.lease_periods(), parked_bytes, options.shares.parked_calls};
   NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;
-  // Of the requests that wait for a range to be served.
-  size_t parked_bytes = 0;
   // Bytes of writes that are not yet logged.
   size_t waiting_bytes = 0;
   Quota reads_memory{options.shares.reads};

@@ -56,7 +56,9 @@ ServedRange::ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& lis
       holds_(lane.loop, log_),
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
-      load_(lane.loop) {}
+      load_(lane.loop) {
+  lane.pause_gate.NoteUse(PauseGate::Keys::kAll);
+}
 
 void ServedRange::Serve(Requester to, const wire::Write& request,
                         std::span<const Operation> operations) {
@@ -83,6 +85,14 @@ bool ServedRange::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
 // A read at the commit point would miss that write, whose sender's users think it settled.
 void ServedRange::PutOffForFencedWrite(rpc::ReplyTo to) {
   lane_.server.Fail(to, Code::kRetry, "a fenced node's write has yet to commit");
+}
+
+// Once a sender is known to be fenced, the read is put off anyway.
+PauseGate::Use ServedRange::UseOfRead(std::optional<std::string_view> key) {
+  Senders& senders = writes_.senders();
+  return !senders.empty() && (!key || writes_.recent_keys().MayContain(*key)) && !senders.AnyFenced()
+             ? PauseGate::Use::kReadPastWrite
+             : PauseGate::Use::kRead;
 }
 
 template <class To, class Request>

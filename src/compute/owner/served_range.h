@@ -44,6 +44,9 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
   void Serve(rpc::ReplyTo to, const wire::HotKeys& request);
 
+  // Of a read at the commit point. Without a key, it is of all keys.
+  PauseGate::Use UseOfRead(std::optional<std::string_view> key = std::nullopt);
+
   // For a hold of the whole lane. Nothing if no position may be named just now.
   std::optional<uint64_t> Freeze(const wire::TimeStop& stop, wire::HeldPart& part);
   // Whether the hold has lasted.

@@ -49,6 +49,12 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
               Options options)
       : lane_{loop, directory, lease_holder, std::move(options)}, reads_(lane_) {
     lease_holder.AddLane(loop, *this);
+    lane_.pause_gate.set_probe([this](RangeId id) {
+      const auto claim = claims_.find(id);
+      if (claim == claims_.end()) return false;
+      if (ServedRange* range = claim->second.serving()) range->log().NextRound();
+      return true;
+    });
     lane_.on_large_outcomes = [this](RangeId id, size_t size) {
       standbys_.NoteRetryBytes(id, size);
     };
@@ -180,6 +186,41 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return nullptr;
   }
 
+  template <class Request>
+  bool HoldRead(Requester to, const Request& request, ServedRange& range, PauseGate::Use use,
+                PauseGate::Keys keys = PauseGate::Keys::kAll) {
+    if (lane_.pause_gate.Passes(to, keys, use)) return false;
+    auto [size, resume] = Keep(to, request);
+    lane_.pause_gate.Hold({to, size, std::move(resume), range.log().range().id});
+    return true;
+  }
+
+  template <class Steps>
+  bool HoldWrite(Requester to, const wire::Write& request, ServedRange& range,
+                 const Operation& first, const Steps& steps) {
+    using enum PauseGate::Use;
+    PauseGate& gate = lane_.pause_gate;
+    const PauseGate::Keys keys = PauseGate::KeysOf(first);
+    const bool is_leased = request.lease_period != lease::kNoLeasePeriod && !request.withdrawn;
+    if (gate.Passes(to, keys, is_leased ? kLeasedWrite : kWrite)) return false;
+    auto [size, resume] = KeepWrite(to, request, steps);
+    gate.Hold({to, size, std::move(resume), range.log().range().id, gate.Enter(keys)});
+    return true;
+  }
+
+  std::pair<size_t, Task> KeepWrite(Requester to, const wire::Write& request,
+                                    std::span<const Operation> /*steps*/) {
+    return Keep(to, request);
+  }
+
+  // It is not prepared again, or the writes behind it would pass.
+  std::pair<size_t, Task> KeepWrite(Requester to, const wire::Write& /*request*/,
+                                    const std::shared_ptr<LongWrite>& write) {
+    return {write->bytes.size() + write->operations.size() * sizeof(Operation), [this, to, write] {
+              if (lane_.server.IsOpen(to)) Submit(to, write->request, write->operations.front(), write);
+            }};
+  }
+
   // The client may have come because the owner is silent, and an idle owner beats rarely.
   void Doubt(const Route& route) {
     Instant& next = next_doubts_[route.range.id];
@@ -207,7 +248,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (const Status status = wire::Validate(operations_); !status.ok()) {
       return lane_.server.Fail(to, Code::kInvalid, status.message);
     }
-    Submit(to, request, operations_.front().key, std::span<const Operation>(operations_));
+    Submit(to, request, operations_.front(), std::span<const Operation>(operations_));
   }
 
   void HandleLong(Requester to, const wire::Write& request) {
@@ -221,13 +262,13 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       lane_.waiting_bytes -= write->bytes.size();
       if (!write->validity.ok())
         return lane_.server.Fail(to, Code::kInvalid, write->validity.message);
-      Submit(to, write->request, write->operations.front().key, write);
+      Submit(to, write->request, write->operations.front(), write);
     }));
   }
 
   template <class Steps>
-  void Submit(Requester to, const wire::Write& request, std::string_view key, const Steps& steps) {
-    ServedRange* served_range = Locate(to, request, {key});
+  void Submit(Requester to, const wire::Write& request, const Operation& first, const Steps& steps) {
+    ServedRange* served_range = Locate(to, request, {first.key});
     if (served_range == nullptr) return;
     if (!Sessions::Covers(request, served_range->log().range().replicas)) {
       if (!request.in_doubt) {
@@ -238,7 +279,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       withdrawn.withdrawn = true;
       return Pass(*served_range, to, withdrawn, steps);
     }
-    if (lane_.sessions.Admits(request)) return Pass(*served_range, to, request, steps);
+    if (lane_.sessions.Admits(request)) {
+      if (HoldWrite(to, request, *served_range, first, steps)) return;
+      return Pass(*served_range, to, request, steps);
+    }
     auto [size, resume] = Keep(to, request);
     lane_.sessions.Park(to, request, size, std::move(resume));
   }
@@ -267,8 +311,16 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
              std::same_as<Request, wire::Unpin> || std::same_as<Request, wire::Renew>
   void Handle(Requester to, const Request& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
-    if (ServedRange* served_range = Locate(to, request, {request.key}))
-      served_range->Serve(to, request);
+    ServedRange* range = Locate(to, request, {request.key});
+    if (range == nullptr) return;
+    if constexpr (std::same_as<Request, wire::Get>) {
+      if (request.at == wire::kLatest &&
+          HoldRead(to, request, *range, range->UseOfRead(request.key), PauseGate::KeysOf(request.key)))
+        return;
+    } else if constexpr (std::same_as<Request, wire::Hold>) {
+      if (!request.route_only && HoldRead(to, request, *range, range->UseOfRead())) return;
+    }
+    range->Serve(to, request);
   }
 
   bool RefuseIfLong(Requester to, const Bounds& interval) {
@@ -280,9 +332,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     const Bounds& interval = request.interval;
     if (interval.empty()) return lane_.server.Fail(to, Code::kInvalid, "the hold asks for nothing");
     if (RefuseIfLong(to, request.key, kBoundSizeMax) || RefuseIfLong(to, interval)) return;
-    const ServedRange* of_key = Locate(to, request, {request.key});
+    ServedRange* of_key = Locate(to, request, {request.key});
     if (of_key == nullptr) return;
     const std::vector<ServedRange*> ranges = ServedIn(interval);
+    if (!has_waited && request.freeze) {
+      auto use = PauseGate::Use::kRead;
+      for (ServedRange* range : ranges) use = std::max(use, range->UseOfRead());
+      if (HoldRead(to, request, *of_key, use)) return;
+    }
     if (!has_waited && (request.freeze || request.stop.time != 0)) {
       std::vector<ServedRange*> behind = ranges;
       std::erase_if(behind, [&](ServedRange* range) {
@@ -376,7 +433,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     }
     if (RefuseIfLong(to, interval)) return;
     const Target target{request.reverse ? interval.end : interval.start, request.reverse};
-    if (ServedRange* served_range = Locate(to, request, target)) served_range->Serve(to, request);
+    ServedRange* range = Locate(to, request, target);
+    if (range == nullptr) return;
+    const bool latest = request.at == wire::kLatest && request.snapshot == 0;
+    if (!latest || !HoldRead(to, request, *range, range->UseOfRead())) range->Serve(to, request);
   }
 
   template <class Request>

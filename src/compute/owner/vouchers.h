@@ -16,7 +16,7 @@ class Vouchers {
     ++waiting_count_;
     auto answer = [this, to, asked = lane_.loop.ExactNow()](const auto& contact) {
       --waiting_count_;
-      lane_.server.Reply(to, ReplyFor(asked, contact));
+      Answer(to, asked, contact);
     };
     lane_.lease_holder.AwaitContact(lane_.loop, request.at_once, lifetime_.Guard(answer));
   }
@@ -24,9 +24,16 @@ class Vouchers {
  private:
   static constexpr size_t kWaitingCountMax = 4096;
 
+  // The proxy may share this machine, and must not take a clock that stood still for a witness.
+  void Answer(rpc::ReplyTo to, Instant asked, const std::optional<lease::Contact>& contact) {
+    if (!contact || asked < lane_.lease_holder.lease_periods().confirmed())
+      return lane_.server.Reply(to, ReplyFor(asked, contact));
+    lane_.pause_gate.Hold({to, kKiB, [=, this] { Answer(to, asked, contact); }});
+  }
+
   wire::Vouch::Reply ReplyFor(Instant asked, const std::optional<lease::Contact>& contact) const {
     if (!contact) return {};
-    const lease::Clock& clock = lane_.sessions.clock();
+    const lease::Clock clock = lane_.sessions.clock();
     return {.in_touch = true,
             .asked = clock.At(asked),
             .contact = clock.At(contact->at),

@@ -12,10 +12,17 @@ class Clock {
 
   uint64_t Read() const { return At(loop_.ExactNow()); }
   uint64_t At(Instant time) const { return base_ + time.time_since_epoch().count(); }
+  // What takes its place after so many restarts.
+  Clock Restarted(uint64_t count) const {
+    constexpr uint64_t kStride = 0x9e3779b97f4a7c15;  // Its multiples lie far apart.
+    Clock restarted = *this;
+    restarted.base_ += count * kStride;
+    return restarted;
+  }
 
  private:
   io::Loop& loop_;
-  const uint64_t base_;
+  uint64_t base_;
 };
 
 // How far one reading of a Clock lies after another.

@@ -10,6 +10,8 @@ namespace {
 
 // One may fail together with this node, and another be cut off from it.
 constexpr size_t kWatcherCount = 3;
+// One may share this node's machine, and be paused with it.
+constexpr size_t kClockWitnessCount = 2;
 constexpr Duration kContactPatience = 250ms;
 // Each doubt wakes the doubted node, and overloaded clients doubt all the time.
 constexpr Duration kDoubtSpacing = 100ms;
@@ -58,7 +60,7 @@ LeaseHolder::LeaseHolder(io::Loop& loop, Directory& directory, std::string node,
       brisk_timer_(loop, [this] { BeatBriskly(); }),
       postponed_timer_(loop, [this] { SendPostponed(); }),
       lease_periods_(loop, LeasePeriods::LengthFor(timeout),
-                     [this](Instant asked, auto urgency) { AskForRenewal(asked, urgency); }) {
+                     [this](Instant asked, auto urgency) { AskForRenewal(asked, urgency); }, kClockWitnessCount) {
   background_tasks_timer_.After(0ns);
 }
 

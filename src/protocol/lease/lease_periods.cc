@@ -1,5 +1,6 @@
 #include "protocol/lease/lease_periods.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -15,8 +16,8 @@ Counter fences("weir_lease_fences_total",
 
 }  // namespace
 
-LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, Ask ask)
-    : loop_(loop), length_(length), ask_(std::move(ask)), timer_(loop, [this] { Tick(); }) {
+LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, Ask ask, size_t witness_count)
+    : loop_(loop), length_(length), ask_(std::move(ask)), witness_count_(witness_count), timer_(loop, [this] { Tick(); }) {
   timer_.After(0ns);
 }
 
@@ -61,25 +62,78 @@ void LeasePeriods::Hasten() {
   if (hastened_.exchange(true)) return;
   loop_.Post([this] {
     hastened_ = false;
-    ask_(loop_.now(), Urgency::kHastened);
+    AskNow(Urgency::kHastened);
   });
+}
+
+void LeasePeriods::AfterConfirming(Instant time, io::Loop& loop, Task then) {
+  loop_.Post([this, waiter = Waiter{time, &loop, std::move(then)}]() mutable {
+    waiters_.push_back(std::move(waiter));
+    ServeWaiters();
+  });
+}
+
+// One question at a time does for all. If it is lost, the next routine one takes its place.
+void LeasePeriods::ServeWaiters() {
+  const auto is_due = [this](const Waiter& waiter) { return waiter.time < confirmed(); };
+  for (Waiter& waiter : waiters_) {
+    if (is_due(waiter)) waiter.loop->Post(std::move(waiter.then));
+  }
+  std::erase_if(waiters_, is_due);
+  if (!waiters_.empty() && asked_at_ <= confirmed()) AskNow(Urgency::kHastened);
+}
+
+void LeasePeriods::AskNow(Urgency urgency) {
+  asked_at_ = loop_.now();
+  // A witness that is no longer asked may be the only one to span some stretch.
+  const bool lacks_span = gap_since_ || confirmed() < published_at_;
+  ask_(asked_at_, lacks_span ? Urgency::kOverdue : urgency);
 }
 
 void LeasePeriods::Tick() {
   timer_.After(spacing());
   EndIfExpired();
   const bool overdue = contact_at_.load() < std::exchange(ticked_, loop_.now());
-  ask_(loop_.now(), overdue ? Urgency::kOverdue : Urgency::kRoutine);
+  AskNow(overdue ? Urgency::kOverdue : Urgency::kRoutine);
 }
 
 void LeasePeriods::OnReading(const std::string& witness, const Reading& reading) {
-  const PauseDetector::Finding finding = pause_detectors_[witness].Take(reading, length_);
-  if (finding == PauseDetector::Finding::kPause) {
-    std::erase_if(pause_detectors_, [&](const auto& other) { return other.first != witness; });
-    End();
-  } else if (finding == PauseDetector::Finding::kNoPause) {
-    confirmed_ = std::max(confirmed_.load(), reading.asked);
+  if (!pause_detectors_[witness].Take(reading, length_)) {
+    if (reading.asked > confirmed()) Confirm();
+    return;
   }
+  // So none spans this pause, and Confirm() counts it.
+  std::erase_if(pause_detectors_, [&](const auto& other) { return other.first != witness; });
+  End();
+}
+
+Instant LeasePeriods::SpannedFrom(Instant time) const {
+  absl::InlinedVector<Instant, 8> ends;
+  for (const auto& [witness, detector] : pause_detectors_) {
+    if (detector.span().from <= time) ends.push_back(detector.span().until);
+  }
+  std::ranges::sort(ends, std::greater());
+  return ends.size() >= witness_count_ ? ends[witness_count_ - 1] : Instant::min();
+}
+
+void LeasePeriods::Confirm() {
+  Instant until = SpannedFrom(confirmed());
+  if (until <= confirmed()) {
+    const Instant now = loop_.ExactNow();
+    if (SpannedFrom(now) <= confirmed()) return;
+    // A pause from before the lease period need not end it.
+    until = SpannedFrom(lease_period_ != kNoLeasePeriod ? published_at_ : now);
+    if (until <= confirmed()) {
+      gap_since_ = gap_since_.value_or(now);
+      if (now < *gap_since_ + 2 * spacing()) return;
+      End();
+      until = SpannedFrom(now);
+    }
+    ++pause_count_;
+  }
+  gap_since_.reset();
+  confirmed_ = until;
+  ServeWaiters();
 }
 
 // If the process freezes after the check, what it then publishes has expired as well.
@@ -108,6 +162,7 @@ void LeasePeriods::Begin(const Contact& contact, Instant now) {
   }
   // Those who connected while the process was starting have not waited for longer than this.
   began_ = last_lease_period_ == kNoLeasePeriod ? now - length_ / 2 : now;
+  published_at_ = now;
   lease_period_ = ++last_lease_period_;
 }
 

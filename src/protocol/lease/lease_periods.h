@@ -24,6 +24,9 @@ inline constexpr LeasePeriod kNoLeasePeriod = 0;
 // exceptions, and it covers no write to those ranges. One that has run out is never resumed.
 // Nothing here stops a write, since the process could freeze after any check: each write carries
 // the expiry and the exceptions to its owner, which does.
+//
+// A pause may also stop this process's clock. Only the witnesses' clocks show that, so a stretch
+// that too few of them span counts as such a pause.
 class LeasePeriods {
  public:
   // At the default time-out it is 90 ms, and a silence of up to 65 ms ends no lease period.
@@ -44,7 +47,8 @@ class LeasePeriods {
   // Asks witnesses, whose answers lead to OnReading() and then OnContact().
   using Ask = absl::AnyInvocable<void(Instant asked, Urgency urgency)>;
 
-  LeasePeriods(io::Loop& loop, Duration length, Ask ask);
+  // It takes `witness_count` witnesses to rule out a pause.
+  LeasePeriods(io::Loop& loop, Duration length, Ask ask, size_t witness_count = 1);
 
   // Only before the loops run. A stall of the first kind of loop ends the lease period. One of the
   // door, which accepts connections, matters only to those that waited for it.
@@ -71,8 +75,24 @@ class LeasePeriods {
   bool HasLongLapsed(Instant now) const { return contact_at_.load() + length_ + 1s < now; }
   // Asks at once.
   void Hasten();
+  // Up to then, every pause that stopped this clock has been counted.
+  Instant confirmed() const { return confirmed_; }
+  uint64_t pause_count() const { return pause_count_; }
+  // Runs `then` on that loop once confirmed() is past `time`.
+  void AfterConfirming(Instant time, io::Loop& loop, Task then);
 
  private:
+  struct Waiter {
+    Instant time;
+    io::Loop* loop;
+    Task then;
+  };
+
+  void AskNow(Urgency urgency);
+  // Until when enough witnesses rule out a pause since then.
+  Instant SpannedFrom(Instant time) const;
+  void Confirm();
+  void ServeWaiters();
   Duration spacing() const;
   Instant ExpiryAfter(Instant contact_at) const;
   void Tick();
@@ -83,11 +103,17 @@ class LeasePeriods {
   io::Loop& loop_;
   const Duration length_;
   Ask ask_;
+  const size_t witness_count_;
   std::map<std::string, PauseDetector> pause_detectors_;  // By witness.
   std::deque<Pulse> pulses_;
   std::optional<Pulse> door_;
   LeasePeriod last_lease_period_ = kNoLeasePeriod;
   Instant ticked_;
+  Instant asked_at_;
+  Instant published_at_;  // Of the last lease period.
+  // Since when witnesses have spanned only stretches that begin after `confirmed_`.
+  std::optional<Instant> gap_since_;
+  std::vector<Waiter> waiters_;
   io::Timer timer_;
 
   // A lease period is published after all that describes it, and withdrawn before the next's.
@@ -95,6 +121,7 @@ class LeasePeriods {
   std::atomic<Instant> began_{};
   std::atomic<Instant> contact_at_{};
   std::atomic<Instant> confirmed_{};
+  std::atomic<uint64_t> pause_count_ = 0;
   std::atomic<bool> stranded_ = false;
   std::atomic<Instant> door_stalled_until_ = Instant::min();
   std::atomic<bool> hastened_ = false;

@@ -44,6 +44,8 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
   void Answer() {
     for (const Instant asked : std::exchange(questions_, {})) {
       lease_periods_.OnReading(witness_, {TheirClock(), asked, ExactNow()});
+      if (has_steady_witness_)
+        lease_periods_.OnReading("steady", {steady_clock_.Read(), asked, ExactNow()});
       lease_periods_.OnContact({asked, unreached_});
     }
   }
@@ -53,6 +55,8 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
   ManualLoop other_;
   Instant other_stalled_until_;
   std::string witness_ = "a";
+  bool has_steady_witness_ = false;
+  const Clock steady_clock_{*this};
   std::vector<std::string> unreached_;
   std::vector<Instant> questions_;
   Duration their_lead_ = 1000h;
@@ -166,6 +170,21 @@ TEST_F(LeasePeriodsTest, AWitnessRulesOutNoPauseWithItsFirstAnswer) {
   EXPECT_EQ(lease_periods_.standing().confirmed, confirmed);
 }
 
+TEST_F(LeasePeriodsTest, AStretchThatNoWitnessSpansCountsAsAPause) {
+  witness_ = "new";
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 2);
+  EXPECT_GT(lease_periods_.standing().confirmed, now() - kLength);
+}
+
+TEST_F(LeasePeriodsTest, TheRestartOfTheOnlyWitnessCountsAsAPause) {
+  const uint64_t pause_count = lease_periods_.pause_count();
+  their_lead_ += 100'000h;
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 2);
+  EXPECT_EQ(lease_periods_.pause_count(), pause_count + 1);
+}
+
 TEST_F(LeasePeriodsTest, AFreezeInsideATurnIsNoticed) {
   const Instant expiry = lease_periods_.standing().expiry;
   lease_periods_.Hasten();
@@ -188,6 +207,8 @@ TEST_F(LeasePeriodsTest, ANewProcessHasNoLeasePeriodUntilItsWitnessesAnswer) {
 }
 
 TEST_F(LeasePeriodsTest, AWitnessMayRestartWithAnotherClock) {
+  has_steady_witness_ = true;
+  Run(kLength);
   their_lead_ += 100'000h;
   Run(kLength);
   their_lead_ = 0h;

@@ -15,33 +15,47 @@ namespace weir::lease {
 // is drift, and is not added up.
 class PauseDetector {
  public:
-  enum class Finding : uint8_t {
-    kPause,
-    kNoPause,  // None of the whole `length`, from an earlier reading until this one's question.
-    kNothing,
+  // A stretch without a pause of a whole `length`.
+  struct Span {
+    Instant from = Instant::max();
+    Instant until = Instant::min();
   };
 
-  Finding Take(const Reading& reading, Duration length) {
-    Finding finding = Finding::kNothing;
+  // True if it shows a pause.
+  bool Take(const Reading& reading, Duration length) {
+    bool spans = false;
+    ptrdiff_t spent_count = 0;
+    // So slow an answer can show a pause, but rule none out, nor help a later answer to.
+    const bool is_slow = reading.answered - reading.asked - reading.held >= length;
     if (!readings_.empty()) NoteStep(readings_.back(), reading);
-    for (const Reading& before : readings_) {
+    for (ptrdiff_t index = 0; index < std::ssize(readings_); ++index) {
+      const Reading& before = readings_[index];
       const Duration least = LeastGain(before, reading);
       const Duration most = Distance(before.LeastAt(reading.asked), reading.value) - reading.held;
       // One step's gain counts in full, or pauses that follow each other would pass for drift.
       const Duration drift = DriftIn(reading.answered - before.answered - length / 4);
-      if (least >= kPauseMax || least <= -kPauseMax) return Restart(reading, Finding::kNothing);
-      if (least - drift > length * 2 / 3) return Restart(reading, Finding::kPause);
-      if (&before == &readings_.front() && most - drift < length) finding = Finding::kNoPause;
+      const bool is_same_clock = least < kPauseMax && least > -kPauseMax;
+      if (!is_same_clock || least - drift > length * 2 / 3) {
+        readings_.assign(is_slow ? 0 : 1, reading);
+        return is_same_clock;
+      }
+      if (most - drift >= length) continue;
+      spans = spans || index == 0;
+      // A slow answer may be from the midst of a pause. An earlier one is kept to show all of it.
+      if (spans && before.answered <= reading.asked) spent_count = index;
     }
-    readings_.push_back(reading);
-    // A slow answer may be from the midst of a pause, so an earlier one is kept to show all of it.
-    while (finding == Finding::kNoPause && readings_.size() > 1 &&
-           readings_[1].answered <= reading.asked) {
-      readings_.pop_front();
+    if (spans) {
+      if (readings_.front().answered > span_.until) span_.from = readings_.front().answered;
+      span_.until = std::max(span_.until, reading.asked);
     }
-    if (readings_.size() > kReadingCountMax) readings_.pop_front();
-    return finding;
+    readings_.erase(readings_.begin(), readings_.begin() + spent_count);
+    if (!is_slow) readings_.push_back(reading);
+    if (readings_.size() > kReadingCountMax) spans ? readings_.pop_back() : readings_.pop_front();
+    return false;
   }
+
+  // The latest.
+  const Span& span() const { return span_; }
 
  private:
   // A clock that is further off is another clock: its node has restarted.
@@ -67,11 +81,7 @@ class PauseDetector {
     return std::chrono::duration_cast<Duration>(std::max(span, 0ns) * rate);
   }
 
-  Finding Restart(const Reading& reading, Finding finding) {
-    readings_ = {reading};
-    return finding;
-  }
-
+  Span span_;
   std::deque<Reading> readings_;
   std::array<double, 4> rates_{};  // At which the other clock gained at least, in the last steps.
 };

@@ -15,6 +15,7 @@ class Senders {
     if (write.lease_period != lease::kNoLeasePeriod) AddSession(write, mark);
   }
   void OnCommit(Position commit);
+  bool empty() const { return senders_.empty(); }
   // Whether any may have ended by now.
   bool AnyFenced();
 
@@ -25,10 +26,12 @@ class Senders {
   };
 
   void AddSession(const wire::Write& write, Position mark);
+  void HeedPauses();
 
   io::Loop& loop_;
   const Sessions& sessions_;
   absl::flat_hash_map<Sessions::Key, Sender> senders_;
+  uint64_t pause_count_ = 0;
   Instant all_live_until_ = Instant::max();  // At the least.
 };
 

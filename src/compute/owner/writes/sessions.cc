@@ -20,11 +20,11 @@ Counter late("weir_owner_writes_past_deadline_total",
 
 }  // namespace
 
-Sessions::Sessions(io::Loop& loop, rpc::Server& server)
-    : loop_(loop), server_(server), clock_(loop), sweep_timer_(loop, [this] { Sweep(); }) {}
+Sessions::Sessions(io::Loop& loop, rpc::Server& server, const lease::LeasePeriods& own_lease)
+    : loop_(loop), server_(server), own_lease_(own_lease), first_clock_(loop), sweep_timer_(loop, [this] { Sweep(); }) {}
 
 bool Sessions::IsAhead(uint64_t deadline, Instant now) const {
-  const Duration left = lease::Distance(clock_.At(now), deadline);
+  const Duration left = lease::Distance(clock().At(now), deadline);
   return deadline != 0 && left > 0ns && left < kReach;
 }
 
@@ -37,7 +37,7 @@ bool Sessions::IsLiveAt(const wire::Write& write, Instant now) const {
 Instant Sessions::LiveUntil(Key key, uint64_t deadline) const {
   const Instant now = loop_.now();
   const auto end_of = [&](uint64_t named) {
-    return IsAhead(named, now) ? now + lease::Distance(clock_.At(now), named) : now;
+    return IsAhead(named, now) ? now + lease::Distance(clock().At(now), named) : now;
   };
   const auto session = sessions_.find(key);
   return std::max(end_of(deadline),
@@ -58,7 +58,7 @@ bool Sessions::HasParked(const wire::Write& write) const {
 }
 
 void Sessions::Park(rpc::ReplyTo to, const wire::Write& write, size_t size, Task resume) {
-  const Duration left = lease::Distance(clock_.Read(), write.deadline);
+  const Duration left = lease::Distance(clock().Read(), write.deadline);
   const bool foreign = write.deadline != 0 && (left >= kReach || left <= -kReach);
   if (foreign || parked_bytes_ >= kParkedBytesMax) return Refuse(to);
   const Key key(write.client, write.lease_period);
@@ -75,7 +75,7 @@ void Sessions::Refuse(rpc::ReplyTo to) {
 }
 
 void Sessions::Serve(rpc::ReplyTo to, const wire::Extend& request) {
-  server_.Reply(to, wire::Extend::Reply{clock_.Read()});
+  server_.Reply(to, wire::Extend::Reply{clock().Read()});
   const Key key(request.client, request.lease_period);
   if (sessions_.size() < kSessionCountMax || sessions_.contains(key)) Extend(key, request.deadline);
 }

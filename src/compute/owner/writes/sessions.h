@@ -18,7 +18,7 @@ class Sessions {
  public:
   using Key = std::pair<uint64_t, lease::LeasePeriod>;
 
-  Sessions(io::Loop& loop, rpc::Server& server);
+  Sessions(io::Loop& loop, rpc::Server& server, const lease::LeasePeriods& own_lease);
 
   // Whether the write may be logged now. The turn's own time will not do for that: this very
   // process may have been frozen since it was read.
@@ -40,7 +40,9 @@ class Sessions {
   void Park(rpc::ReplyTo to, const wire::Write& write, size_t size, Task resume);
   void Refuse(rpc::ReplyTo to);
   void Serve(rpc::ReplyTo to, const wire::Extend& request);
-  const lease::Clock& clock() const { return clock_; }
+  // It starts anew after each pause that may have stopped it, which voids all deadlines.
+  lease::Clock clock() const { return first_clock_.Restarted(pause_count()); }
+  uint64_t pause_count() const { return own_lease_.pause_count(); }
 
  private:
   struct Parked {
@@ -63,7 +65,8 @@ class Sessions {
 
   io::Loop& loop_;
   rpc::Server& server_;
-  const lease::Clock clock_;
+  const lease::LeasePeriods& own_lease_;
+  const lease::Clock first_clock_;
   absl::flat_hash_map<Key, Session> sessions_;
   size_t parked_bytes_ = 0;
   io::Timer sweep_timer_;

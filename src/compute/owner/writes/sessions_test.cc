@@ -47,7 +47,8 @@ class SessionsTest : public testing::Test {
 
   rpc::TestLoop loop_;
   rpc::Server server_;
-  Sessions sessions_{loop_, server_};
+  lease::LeasePeriods own_lease_{loop_, 90ms, [](Instant /*asked*/, auto /*urgency*/) {}};
+  Sessions sessions_{loop_, server_, own_lease_};
   rpc::Caller caller_{loop_, {"lane"}};
   lease::Reading reading_;
   std::vector<std::pair<uint64_t, Code>> answers_;

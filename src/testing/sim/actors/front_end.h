@@ -18,7 +18,7 @@ class FrontEnd {
   const lease::Origin& origin() const { return origin_; }
   // The writes that follow are sent now.
   void Stamp();
-  // Whether the lease has been renewed since the last fault.
+  // Whether the lease has been renewed, and a pause ruled out, since the last fault.
   bool settled() const {
     return lease_periods_.current() != lease::kNoLeasePeriod &&
            answered_question_ > world_.disturbed_until();

@@ -14,6 +14,7 @@ class FencedWrites : public Scenario {
   // Leaves a write in the log that cannot commit for 700 ms.
   FencedWrites() {
     scene.Put("k", "old");
+    scene.Pass(100ms);  // Or the next write to the key would wait for the memory nodes' clocks.
     clock = scene.Call(wire::Extend{}).value().clock;
     wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = "k", .value = "new"});
     for (const size_t index : {0, 1}) scene.Freeze(index, 0s, 700ms);

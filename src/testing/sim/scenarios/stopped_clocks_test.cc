@@ -1,0 +1,118 @@
+// An owner's machine is paused together with its clock, and nobody takes its range. So by that
+// clock the deadline of a write from before the pause is still ahead.
+
+#include "protocol/wire/operations.h"
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+using Kind = Operation::Kind;
+
+constexpr Operation kPut{Kind::kPut, "k", "abandoned"};
+constexpr Operation kPutIfPresent{Kind::kPut, "k", "abandoned", Operation::Condition::kPresent};
+constexpr Operation kErase{Kind::kEraseRange, "j", "l"};
+
+class Stage {
+ public:
+  // The write is sent for `lead` before the pause. With a negative one, it is that long on its way
+  // after what a client sends 100 ms into the pause.
+  Stage(const Operation& step, Duration lead) {
+    scene_.Put("k", "first");
+    scene_.UseClient(0, [](Store& store) { store.Get("k", [](Status, Value) {}); });
+    scene_.Pass(1s);
+    wire::EncodeOperation(steps_, step);
+    const wire::Write write{
+        .client = 7,
+        .number = uint64_t{1} << 62,
+        .operations = steps_.view(),
+        .lease_period = 1,
+        .deadline = scene_.Call(wire::Extend{}).value().clock + Duration(90ms).count()};
+    scene_.After(lead < 0ns ? 100ms - lead : 0ns,
+                 [this, write] { scene_.BeginCall(write, [](const auto& /*result*/) {}); });
+    scene_.Pass(std::max(lead, 0ns));
+    Pause(scene_.compute());
+  }
+
+  void Pause(Node& node) {
+    node.host().SetPace(scene_.now(), 100, kPause);
+    for (Thread* thread : node.process()->threads()) thread->StallUntil(scene_.now() + kPause);
+  }
+
+  // Returns the key's value once all is over.
+  std::string After(std::function<void(Store&)> use) {
+    scene_.Pass(100ms);
+    scene_.UseClient(0, std::move(use));
+    scene_.Pass(1s);
+    return scene_.Get("k");
+  }
+
+  void ExpectALaterWriteToLast() {
+    EXPECT_EQ(After([](Store& store) {
+                store.Put("k", "later", [](Status status) { EXPECT_TRUE(status.ok()); });
+              }),
+              "later");
+  }
+
+  Scene& scene() { return scene_; }
+
+ private:
+  static constexpr Duration kPause = 120ms;
+
+  Buffer steps_;
+  Scene scene_{3};
+};
+
+class StoppedClocks : public Scenario {
+ protected:
+  static void AtEveryMoment(const std::function<void(Stage&)>& check) {
+    for (const Operation& step : {kPut, kPutIfPresent, kErase}) {
+      for (Duration lead = -21ms; lead < 3ms; lead = lead < 0ns ? 0ns : lead * 5 / 4 + 20us) {
+        SCOPED_TRACE(fmt::format("kind {}, condition {}, {} us", fmt::underlying(step.kind),
+                                 fmt::underlying(step.condition), lead / 1us));
+        Stage stage(step, lead);
+        check(stage);
+      }
+    }
+  }
+};
+
+TEST_F(StoppedClocks, NoOldWriteLandsOnALaterOne) { AtEveryMoment(&Stage::ExpectALaterWriteToLast); }
+
+TEST_F(StoppedClocks, AMemoryNodeOnTheSameMachineHidesNoPause) {
+  AtEveryMoment([](Stage& stage) {
+    stage.Pause(stage.scene().memory(0));
+    for (const size_t index : {1, 2}) {
+      // Only its answers to the lease's questions are late.
+      stage.scene().memory(index).process()->threads().back()->StallUntil(stage.scene().now() + 140ms);
+    }
+    stage.ExpectALaterWriteToLast();
+  });
+}
+
+TEST_F(StoppedClocks, NoLookupMissesAnOldWriteThatLands) {
+  AtEveryMoment([](Stage& stage) {
+    std::string read;
+    const std::string last = stage.After([&](Store& store) {
+      store.Get("k", [&](Status status, Value value) {
+        if (status.ok()) read = value.value_or("no value");
+      });
+    });
+    EXPECT_EQ(read, last);
+  });
+}
+
+TEST_F(StoppedClocks, NoScanMissesAnOldWriteThatLands) {
+  AtEveryMoment([](Stage& stage) {
+    std::string read;
+    const std::string last = stage.After([&](Store& store) {
+      store.Scan({}, [&](Status status, std::span<const Row> rows) {
+        if (status.ok()) read = rows.empty() ? "no value" : rows.front().value;
+      });
+    });
+    EXPECT_EQ(read, last);
+  });
+}
+
+}  // namespace
+}  // namespace weir::sim
