@@ -193,7 +193,7 @@ class MemoryNode final : public Node {
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); });
     folder_watch_.emplace(folders_, *service_);
-    lease_monitor_.emplace(lease_loop_,
+    lease_monitor_.emplace(lease_loop_, service_->replica_sets(),
                            [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
     return absl::OkStatus();
   }

@@ -87,6 +87,7 @@ class Node {
   // Says that a put waits for the log that is kept for peers to be dropped.
   std::function<void()> hurry_job_scheduler = [] {};
   ImportShelf import_shelf;
+  ReplicaSets replica_sets;
   std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.
   // What is left under the limit once all log is flushed; negative beyond it.

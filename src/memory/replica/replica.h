@@ -44,7 +44,12 @@ class Replica {
     if (resting_) EndRest();
     return true;
   }
-  void unlock() { mutex_.unlock(); }
+  void unlock() {
+    // Here, since contents change and are replaced in many ways.
+    const ReplicaSets::Members none;
+    node_.replica_sets.Change(counted_set_, contents_ ? contents_->state().range.replicas : none);
+    mutex_.unlock();
+  }
 
   RangeId id() const { return id_; }
   wire::Standing standing() const { return standing_; }
@@ -282,6 +287,7 @@ class Replica {
   Inbox inbox_;
   LastGrant last_grant_;
   std::optional<Contents> contents_;
+  ReplicaSets::Members counted_set_;
   uint64_t generation_ = 0;  // Counts replacements of the contents.
   bool replaced_ = false;
   bool freshly_replaced_ = false;

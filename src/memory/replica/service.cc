@@ -59,6 +59,8 @@ class MemoryService final : public Service {
     }
   }
 
+  const ReplicaSets& replica_sets() const override { return node_.replica_sets; }
+
   Replica* Find(RangeId range) override { return node_.Find(range); }
 
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }

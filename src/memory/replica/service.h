@@ -14,6 +14,7 @@
 #include "memory/replica/repair/findings.h"
 #include "protocol/pool/arena.h"
 #include "protocol/topology/route.h"
+#include "protocol/topology/replica_sets.h"
 
 namespace weir::replica {
 
@@ -115,6 +116,8 @@ class Service {
   virtual void VisitReplicas(
       std::optional<RangeId> only,
       absl::FunctionRef<void(const Descriptor&, Epoch promised, const LaneId& holder)> visit) = 0;
+
+  virtual const ReplicaSets& replica_sets() const = 0;
 
   // For the simulator's audit. Null if the node has not heard of the range.
   virtual Replica* Find(RangeId range) = 0;

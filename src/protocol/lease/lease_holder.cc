@@ -366,6 +366,12 @@ void LeaseHolder::Handle(Link& link, const wire::Renewed& renewed) {
                         loop_.ExactNow()};
   if (reading.asked > reading.answered || reading.asked < Instant()) return;
   lease_periods_.OnReading(link.node, reading);
+  if (const auto& sets = renewed.replica_sets.value) {
+    roll_call_.OnNamed(link.node, *sets);
+    for (const RollCall::Members& members : *sets) {
+      for (const std::string& node : members) LinkTo(node);
+    }
+  }
   const std::optional<Contact> contact = roll_call_.OnAnswer(link.node, reading.asked);
   if (!contact) return;
   last_contact_ = *contact;

@@ -26,8 +26,10 @@ Counter offers("weir_lease_offers_total", "Vacant ranges offered to a successor"
 }  // namespace
 
 template <class Message>
-void LeaseMonitor::Session::Send(const Message& message) {
-  if (channel->stream().unsent() < kUnsentMax) channel->Send(Message::kType, message);
+bool LeaseMonitor::Session::Send(const Message& message) {
+  if (channel->stream().unsent() >= kUnsentMax) return false;
+  channel->Send(Message::kType, message);
+  return true;
 }
 
 bool LeaseMonitor::Session::OnFrame(std::string_view frame) {
@@ -37,8 +39,9 @@ bool LeaseMonitor::Session::OnFrame(std::string_view frame) {
                                     wire::Vacancy, wire::Renewal>(frame, handle);
 }
 
-LeaseMonitor::LeaseMonitor(io::Loop& loop, VisitReplicas visit_replicas)
+LeaseMonitor::LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas)
     : loop_(loop),
+      replica_sets_(replica_sets),
       visit_replicas_(std::move(visit_replicas)),
       survey_timer_(loop, [this] { Survey(); }) {}
 
@@ -73,7 +76,12 @@ void LeaseMonitor::Handle(Session& session, const wire::Beat& beat) {
 }
 
 void LeaseMonitor::Handle(Session& session, const wire::Renewal& renewal) {
-  session.Send(wire::Renewed{renewal.asked, clock_.Read()});
+  wire::Renewed renewed;
+  renewed.asked = renewal.asked;
+  renewed.clock = clock_.Read();
+  const uint64_t version = replica_sets_.version();
+  if (session.told_version != version) renewed.replica_sets.value = replica_sets_.All();
+  if (session.Send(renewed)) session.told_version = version;
 }
 
 void LeaseMonitor::Handle(Session& session, const wire::Claim& claim) {

@@ -11,6 +11,7 @@
 #include "protocol/lease/claims.h"
 #include "protocol/lease/clock.h"
 #include "protocol/lease/failure_detector.h"
+#include "protocol/topology/replica_sets.h"
 
 namespace weir::lease {
 
@@ -24,7 +25,7 @@ class LeaseMonitor {
   // it is empty.
   using VisitReplicas = absl::AnyInvocable<void(std::optional<RangeId>, Visit)>;
 
-  LeaseMonitor(io::Loop& loop, VisitReplicas visit_replicas);
+  LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas);
 
   void Accept(std::unique_ptr<io::Stream> stream);
 
@@ -36,9 +37,9 @@ class LeaseMonitor {
     bool OnFrame(std::string_view frame) override;
     void OnClose(const absl::Status& /*reason*/) override { lease_monitor.Close(*this); }
 
-    // Leaves it out if the node has long stopped reading.
+    // Leaves it out, and returns false, if the node has long stopped reading.
     template <class Message>
-    void Send(const Message& message);
+    bool Send(const Message& message);
 
     LeaseMonitor& lease_monitor;
     uint64_t id = 0;
@@ -48,6 +49,7 @@ class LeaseMonitor {
     std::optional<FailureDetector> failure_detector;
     wire::Beat last_beat;
     Claims claims;
+    uint64_t told_version = 0;  // Of the replica sets.
     io::Timer look_timer;
   };
 
@@ -83,6 +85,7 @@ class LeaseMonitor {
 
   io::Loop& loop_;
   const Clock clock_{loop_};
+  const ReplicaSets& replica_sets_;
   VisitReplicas visit_replicas_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;

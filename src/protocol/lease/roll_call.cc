@@ -12,23 +12,59 @@ constexpr Duration kPatience = 60ms;
 
 }  // namespace
 
-void RollCall::SetReplicaSets(const std::set<std::vector<std::string>>& sets) {
-  sets_.clear();
-  for (auto& [name, node] : nodes_) node.holds_replicas = false;
-  for (const std::vector<std::string>& members : sets) {
-    const Votes votes = Votes::Presumed(members);
-    ReplicaSet& set = sets_.emplace_back(ReplicaSet{.needed = votes.needed()});
-    for (const std::string& member : members) {
-      Nodes::value_type& entry = *nodes_.try_emplace(member).first;
-      entry.second.holds_replicas = true;
-      set.votes.emplace_back(&entry, votes.Of(member));
+bool RollCall::Node::IsSilentAt(Instant asked) const { return owes_since <= asked - kPatience; }
+
+// A node that is gone for good takes nothing back, so its word stands only while its peers agree.
+bool RollCall::ReplicaSet::CountsAt(Instant asked) const {
+  return routed || std::ranges::all_of(members, &Member::names_set) ||
+         std::ranges::any_of(members, [asked](const Member& member) {
+           return member.names_set && !member.node->second.IsSilentAt(asked);
+         });
+}
+
+void RollCall::SetReplicaSets(const std::set<Members>& sets) {
+  for (auto& [members, set] : sets_) set.routed = false;
+  for (const Members& members : sets) SetOf(members).routed = true;
+  DropUnusedSets();
+}
+
+void RollCall::OnNamed(const std::string& node, const std::vector<Members>& sets) {
+  const auto mark = [&node](ReplicaSet& set, bool names_set) {
+    for (Member& member : set.members) {
+      if (member.node->first == node) member.names_set = names_set;
     }
+  };
+  for (auto& [members, set] : sets_) mark(set, false);
+  for (const Members& members : sets) mark(SetOf(members), true);
+  DropUnusedSets();
+}
+
+RollCall::ReplicaSet& RollCall::SetOf(const Members& members) {
+  const auto [entry, is_new] = sets_.try_emplace(members);
+  ReplicaSet& set = entry->second;
+  if (!is_new) return set;
+  const Votes votes = Votes::Presumed(members);
+  set.needed = votes.needed();
+  for (const std::string& name : members) {
+    Nodes::value_type& node = *nodes_.try_emplace(name).first;
+    ++node.second.set_count;
+    set.members.push_back({&node, votes.Of(name)});
   }
+  return set;
+}
+
+void RollCall::DropUnusedSets() {
+  std::erase_if(sets_, [](const auto& entry) {
+    const ReplicaSet& set = entry.second;
+    if (set.routed || std::ranges::any_of(set.members, &Member::names_set)) return false;
+    for (const Member& member : set.members) --member.node->second.set_count;
+    return true;
+  });
 }
 
 bool RollCall::HoldsReplicas(const std::string& node) const {
   const auto entry = nodes_.find(node);
-  return entry != nodes_.end() && entry->second.holds_replicas;
+  return entry != nodes_.end() && entry->second.set_count > 0;
 }
 
 void RollCall::OnAsked(const std::string& node, Instant asked) {
@@ -53,21 +89,21 @@ std::optional<Contact> RollCall::ContactAt(Instant asked) const {
   const auto has_answered = [asked](const auto& entry) { return entry.second.answered >= asked; };
   if (std::ranges::count_if(nodes_, has_answered) < kAnswerCountMin) return std::nullopt;
   std::set<std::string_view> unreached;
-  bool reaches_any = sets_.empty();
-  for (const ReplicaSet& set : sets_) {
+  bool knows_any = false;
+  bool reaches_any = false;
+  for (const auto& [members, set] : sets_) {
+    knows_any = knows_any || set.routed;
     size_t count = 0;
-    for (const auto& [member, votes] : set.votes) count += has_answered(*member) ? votes : 0;
-    if (count >= set.needed) {
-      reaches_any = true;
-      continue;
-    }
-    for (const auto& [member, votes] : set.votes) {
-      if (has_answered(*member)) continue;
-      if (member->second.owes_since > asked - kPatience) return std::nullopt;
-      unreached.insert(member->first);
+    for (const Member& member : set.members) count += has_answered(*member.node) ? member.votes : 0;
+    reaches_any = reaches_any || (set.routed && count >= set.needed);
+    if (count >= set.needed || !set.CountsAt(asked)) continue;
+    for (const Member& member : set.members) {
+      if (has_answered(*member.node)) continue;
+      if (!member.node->second.IsSilentAt(asked)) return std::nullopt;
+      unreached.insert(member.node->first);
     }
   }
-  return Contact{asked, {unreached.begin(), unreached.end()}, !reaches_any};
+  return Contact{asked, {unreached.begin(), unreached.end()}, knows_any && !reaches_any};
 }
 
 }  // namespace weir::lease

@@ -10,9 +10,18 @@ namespace weir::lease {
 
 // Turns the memory nodes' answers to a compute node's questions into Contacts. No fixed number of
 // answers would do: any two nodes that are missing may be taking a range's writes elsewhere.
+//
+// A route may be out of date, so the sets that the memory nodes name count too. Quorums of
+// successive sets overlap, and each set is applied by a quorum before the next is logged. So a
+// quorum of an old set names a later one.
 class RollCall {
  public:
-  void SetReplicaSets(const std::set<std::vector<std::string>>& sets);
+  using Members = std::vector<std::string>;
+
+  // Those of all known routes.
+  void SetReplicaSets(const std::set<Members>& sets);
+  // Those of all that node's copies.
+  void OnNamed(const std::string& node, const std::vector<Members>& sets);
   bool HoldsReplicas(const std::string& node) const;
 
   void OnAsked(const std::string& node, Instant asked);
@@ -21,21 +30,34 @@ class RollCall {
 
  private:
   struct Node {
+    bool IsSilentAt(Instant asked) const;
+
     Instant answered = Instant::min();    // When the last question that it answered was asked.
     Instant owes_since = Instant::max();  // The first question since its last answer.
-    bool holds_replicas = false;
+    size_t set_count = 0;
   };
   using Nodes = std::map<std::string, Node>;
 
-  struct ReplicaSet {
-    std::vector<std::pair<const Nodes::value_type*, size_t>> votes;
-    size_t needed = 0;
+  struct Member {
+    Nodes::value_type* node = nullptr;
+    size_t votes = 0;
+    bool names_set = false;
   };
 
+  struct ReplicaSet {
+    bool CountsAt(Instant asked) const;
+
+    std::vector<Member> members;
+    size_t needed = 0;
+    bool routed = false;
+  };
+
+  ReplicaSet& SetOf(const Members& members);
+  void DropUnusedSets();
   std::optional<Contact> ContactAt(Instant asked) const;
 
   Nodes nodes_;
-  std::vector<ReplicaSet> sets_;
+  std::map<Members, ReplicaSet> sets_;
   Instant complete_at_ = Instant::min();  // Of the last contact without exceptions.
   Contact last_{Instant::min()};
 };

@@ -50,5 +50,19 @@ TEST_F(RollCallTest, ARecoveredRangeIsNoLongerMissed) {
   EXPECT_FALSE(roll_call_.HoldsReplicas("d"));
 }
 
+TEST_F(RollCallTest, ASetThatOnlyItsMembersNameCountsAlthoughAllAreSilent) {
+  roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  for (const char* node : {"c", "d", "e"}) roll_call_.OnNamed(node, {{"c", "d", "e"}});
+  EXPECT_TRUE(roll_call_.HoldsReplicas("d"));
+  EXPECT_EQ(Settle("ab"), "cde");
+}
+
+TEST_F(RollCallTest, ASetThatOnlyADeadNodeNamesDoesNotCount) {
+  roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  roll_call_.OnNamed("d", {{"a", "b", "d"}});
+  for (int count = 0; count < 4; ++count) EXPECT_EQ(Round("abc"), "");
+  EXPECT_EQ(Round("bc"), "");
+}
+
 }  // namespace
 }  // namespace weir::lease

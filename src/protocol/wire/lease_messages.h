@@ -107,7 +107,9 @@ struct Renewed {
 
   Fixed64 asked;
   Fixed64 clock;  // The memory node's, in nanoseconds from a random start.
-  WEIR_FIELDS(asked, clock)
+  // Those of all its copies, at first and whenever they have changed.
+  Since<12, std::optional<std::vector<std::vector<std::string>>>, IfUnknown::kOmit> replica_sets;
+  WEIR_FIELDS(asked, clock, replica_sets)
 };
 
 struct Echo {

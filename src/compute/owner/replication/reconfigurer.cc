@@ -15,6 +15,7 @@ constexpr Duration kLapTimeMax = 5ms;
 // The planner asks every few seconds, for as long as there is something to free.
 constexpr Duration kEvictionPatience = 10s;
 constexpr Duration kDisputeQuestionPause = 100ms;
+constexpr Duration kApplyCallPause = 100ms;
 constexpr Duration kDisputeAnswerLife = 500ms;
 
 Counter changes("weir_owner_replica_changes_total", "Replicas added to or removed from a set");
@@ -116,9 +117,33 @@ bool Reconfigurer::IsQuorate(const Votes& votes) const {
   });
 }
 
+bool Reconfigurer::QuorumHasAppliedSet() {
+  if (log_.state().votes().QuorumPasses(
+          [this](const std::string& name) { return next_apply_calls_[name] == Instant::max(); })) {
+    return true;
+  }
+  const Instant now = lane_.loop.now();
+  for (const Follower& follower : log_.followers()) {
+    if (!follower.member() || !follower.caught_up() || follower.written() < log_.urgent()) continue;
+    const std::string& name = follower.peer().name();
+    if (now < next_apply_calls_[name]) continue;
+    next_apply_calls_[name] = now + kApplyCallPause;
+    follower.peer().calls().Call(wire::Advance{follower.ticket(), {.commit = std::min(follower.written(), log_.commit())}, log_.held_by_all()},
+                                 apply_calls_.Guard([this, name](const auto& result) {
+                                   if (!result.ok()) return;
+                                   next_apply_calls_[name] = Instant::max();
+                                   Step();
+                                 }));
+  }
+  step_timer_.Within(kApplyCallPause);
+  return false;
+}
+
 bool Reconfigurer::ChangeIfQuorate(std::vector<std::string> replicas, bool swapping) {
-  if (!IsQuorate({replicas, swapping})) return false;
+  if (!IsQuorate({replicas, swapping}) || !QuorumHasAppliedSet()) return false;
   changes.Add();
+  next_apply_calls_.clear();
+  apply_calls_.Renew();
   next_dispute_question_ = {};
   spdlog::debug("range {:016x}: its replicas become {}", log_.range().id, fmt::join(replicas, " "));
   log_.ChangeReplicas(std::move(replicas), swapping);

@@ -15,6 +15,7 @@ namespace weir::owner {
 //
 // The four are in a swap, so the two that stay are a quorum throughout. See Votes.
 // No step is taken unless a majority of the resulting set is taking records, so writes go on.
+// Nor until a quorum has applied the last, from which compute nodes learn it: see lease::RollCall.
 //
 // Any member may have the only right rows of disputed keys. So unless the old one is declared lost,
 // a swap begins only once a member that stays has said that it has no such keys.
@@ -43,6 +44,8 @@ class Reconfigurer {
   bool MayLeave(const std::string& node);
   bool KeepsPace(const Follower& learner);
   bool IsQuorate(const Votes& votes) const;
+  // If that is not known it asks, and takes the next step on a yes.
+  bool QuorumHasAppliedSet();
   bool ChangeIfQuorate(std::vector<std::string> replicas, bool swapping = false);
   void OnEvictionNews(const std::string& node);
   void OnWriteOffNews(const std::string& node, uint64_t boot_id);
@@ -58,6 +61,9 @@ class Reconfigurer {
   Instant lap_began_;
   Instant next_dispute_question_;
   std::map<std::string, Instant> undisputed_until_;  // By member.
+  // By member, since the last change. It is Instant::max() for one that has applied that.
+  std::map<std::string, Instant> next_apply_calls_;
+  Lifetime apply_calls_;
   std::map<std::string, Eviction> evictions_;
   std::map<std::pair<std::string, uint64_t>, Eviction> write_offs_;
   io::Timer step_timer_{lane_.loop, [this] { Step(); }};

@@ -139,7 +139,13 @@ void Writes::Submit(Requester to, const wire::Write& request,
   if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, write));
 }
 
+void Writes::TakePlace(Waiting& write) {
+  if (write.request.lease_period == lease::kNoLeasePeriod) return;
+  write.place = lane_.pause_gate.Enter(PauseGate::KeysOf(write.steps().front()));
+}
+
 void Writes::AwaitAdmission(const Admission::Applicant& applicant, Waiting write) {
+  TakePlace(write);
   admission_.Wait(applicant, [this, write = std::move(write)](Code code, Refusal why) mutable {
     EndWait(write.request);
     if (!lane_.server.IsOpen(write.to)) return;
@@ -281,6 +287,7 @@ bool Writes::MayPass(Group& group, const wire::Write& request,
 
 void Writes::Queue(Waiting write) {
   if (!HasRoomToWait(write.to, write.request)) return;
+  TakePlace(write);
   write.queued = lane_.clocks.Now();
   if (NeedsClocks(write)) time_.clocks().AskSince(write.queued);
   const auto [group, is_new] = groups_.try_emplace(Hash(GroupOf(write.steps().front().key)));

@@ -63,6 +63,7 @@ class Writes {
     wire::Write request;
     std::shared_ptr<LongWrite> long_write;
     Moment queued;
+    PauseGate::Place place;
 
    private:
     absl::InlinedVector<Operation, 1> steps_;
@@ -104,6 +105,7 @@ class Writes {
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   bool NeedsClocks(const Waiting& write) const;
   void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations);
+  void TakePlace(Waiting& write);
   void AwaitAdmission(const Admission::Applicant& applicant, Waiting write);
   bool MayPass(Group& group, const wire::Write& request, std::span<const Operation> operations);
   bool AwaitsPredecessor(const wire::Write& request) const;

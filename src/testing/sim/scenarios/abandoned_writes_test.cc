@@ -1,6 +1,7 @@
 // A proxy's client gives a write up after one lease period, and writes the key by another way.
 
 #include "testing/sim/actors/front_end.h"
+#include "testing/sim/checks/holding.h"
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -38,6 +39,28 @@ class Stage {
     }
   }
   void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
+
+  // As if they shared a machine, whose clock stands still too.
+  void PauseWithWitness(Duration length) {
+    for (Host* host : {&host_, &scene_.compute(1).host()}) host->SetPace(scene_.now(), 100, length);
+    for (Process* process : {&process_, scene_.compute(1).process()}) {
+      for (Thread* thread : process->threads()) thread->StallUntil(scene_.now() + length);
+    }
+  }
+
+  // From memory-2 to memory-3. Returns once memory-1 has logged the end of that.
+  void MoveACopy() {
+    const Names moved = {"memory-0", "memory-1", "memory-3"};
+    scene_.BeginCall(wire::Reconfigure{1, kFirstSet, moved}, [](const auto& /*result*/) {});
+    for (const Duration end = scene_.now() + 1s;
+         Holding::Of(*scene_.memory(1).service()->Find(1)).set != moved; scene_.Pass(5us)) {
+      ASSERT_LT(scene_.now(), end);
+    }
+  }
+  void BringBackTheFirstRouteAfter(Duration delay) {
+    scene_.Pass(delay);
+    scene_.compute(1).directory()->Learn(scene_.first);
+  }
 
   void AbandonAWrite() {
     Send("started");
@@ -82,6 +105,30 @@ TEST_F(AbandonedWrites, NoneLandsAfterAnyPartitionThatLeavesTheOwnerItsQuorum) {
       stage.Partition(memories, length);
       stage.AbandonAWrite();
     }
+  }
+}
+
+TEST_F(AbandonedWrites, NoneLandsThroughANodeThatHasAnOldRoute) {
+  Stage stage;
+  stage.MoveACopy();
+  stage.BringBackTheFirstRouteAfter(1s);
+  stage.Partition(0b101, 800ms);
+  stage.AbandonAWrite();
+}
+
+TEST_F(AbandonedWrites, NoneLandsAfterAPartitionThatBeginsAsAMoveEnds) {
+  Stage stage;
+  stage.MoveACopy();
+  stage.Partition(0b101, 800ms);
+  stage.BringBackTheFirstRouteAfter(2ms);
+  stage.AbandonAWrite();
+}
+
+TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {
+  for (const Duration length : {100ms, 800ms}) {
+    Stage stage;
+    stage.PauseWithWitness(length);
+    stage.AbandonAWrite();
   }
 }
 

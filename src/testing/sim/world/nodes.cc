@@ -104,7 +104,7 @@ void MemoryNode::Start() {
   CheckDiskId();
   watch_();
   Loop* lease_loop = &process.AddLoop();
-  lease_monitor_.emplace(*lease_loop,
+  lease_monitor_.emplace(*lease_loop, service_->replica_sets(),
                          [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
     if (endpoint.service == io::Service::kLease) {

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace weir {
+
+// The replica sets that a memory node's copies have, by their own logs. Thread-safe.
+class ReplicaSets {
+ public:
+  using Members = std::vector<std::string>;
+
+  // `counted` is one copy's part in it. Without members it has none.
+  void Change(Members& counted, const Members& members) {
+    if (counted == members) return;
+    const std::lock_guard lock(mutex_);
+    if (!members.empty() && ++copy_counts_[members] == 1) ++version_;
+    if (!counted.empty() && --copy_counts_[counted] == 0) {
+      copy_counts_.erase(counted);
+      ++version_;
+    }
+    counted = members;
+  }
+
+  // Rises whenever All() changes. It is never 0.
+  uint64_t version() const { return version_; }
+  std::vector<Members> All() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<Members> sets;
+    sets.reserve(copy_counts_.size());
+    for (const auto& [members, count] : copy_counts_) sets.push_back(members);
+    return sets;
+  }
+
+ private:
+  std::atomic<uint64_t> version_ = 1;
+  mutable std::mutex mutex_;
+  std::map<Members, size_t> copy_counts_;
+};
+
+}  // namespace weir
