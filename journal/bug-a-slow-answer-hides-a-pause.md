@@ -1,25 +1,27 @@
 # A pause that stopped the node's clock could go unnoticed
 
-**Found by** an independent tester (a model), on leases, with a preload that held the monotonic clock back.
+**Found by** an independent tester (a model), on leases, with a preload that held the monotonic clock back. Developers (models) found the last three causes by reading, and reproduced them in the simulator and in module tests.
 
 **How it showed.** A write that was begun before a pause of 120 or 170 ms landed late, in 3 rounds of 51.
 
-**Cause.** The tester guessed two, and both were in the code. A node compared only a witness's last two clock readings, so one from the midst of the pause split it into two steps that each looked harmless.
-And a witness's first answer, which can show no pause, let the node renew its deadlines. We do not know which of them struck.
-
-**Fix.** A reading is kept until a later one rules out a pause since then. Only such a later one lets a new reading of an owner's clock come into use.
-
-**What remains.** A node's own lanes share its stopped clock. If nobody took their ranges, they may log an old write in the moment before the first answer. A proxy also misses a pause if all the witnesses that it has read fail during it.
-
-**Designs for that.** None was built.
-
-| Idea | Verdict |
+| Cause | Fix |
 | --- | --- |
-| The Redis lane holds each write until a witness has ruled out a pause since it arrived | The pause can fall just after that, while the write waits in the owner's queue. |
-| The owner gives such a write its place on arrival, and logs it only after a reading of its replicas' clocks. Later reads and writes of its keys wait behind it. | It seems right, since whatever was sent after the pause then follows the write or finds it refused. It adds a round trip to each write from the owner's own machine. |
-| A proxy takes a leap in an owner's clock for a pause | Those readings are 4 s apart, so a slewing clock would fence it each time. A lane that it has never read shows nothing. |
-| A proxy ends its lease period if no witness spans some stretch of it | It is right, but fences at each full change of witnesses, perhaps also at the first, from the seeds to the roster. |
+| A node compared only a witness's last two readings. One from the midst of the pause split it into two harmless steps. | A reading is kept until a later one rules out a pause since then. |
+| A witness's first answer, which can show no pause, let the node renew its deadlines. | Only a later one lets a new reading of an owner's clock come into use. |
+| An owner checks deadlines by its own clock. After a pause it logged old writes on top of later ones, or behind reads that had missed them. | The lanes' clocks start anew after a pause, which voids all deadlines. `owner::PauseGate` covers the time until the node hears of it. |
+| A process missed a pause during which all its witnesses were replaced. | A stretch that too few witnesses span counts as a pause. A proxy also reads two spare witnesses every five seconds. |
+| A witness on the same machine shared the pause, and ruled it out. | A compute node needs the word of two memory nodes. It answers a proxy only once it has that. |
 
-**Cost.** After a change of witnesses, a first write to a lane may wait for one more renewal.
+**The gate.** An old write that is logged just after a pause does no harm unless a later request has come to its keys first. So of two such requests the second waits for a reading of the memory nodes' clocks.
+Scans and range deletes count for all keys of the lane, and so does a take-over.
 
-**Tests.** `src/protocol/lease/lease_periods_test.cc` has one for each cause. The tester's run was not repeated.
+**Not chosen.** To hold only the writes from the owner's own machine would miss a remote sender that is fenced during the pause, and a read that passes an uncommitted write.
+To hold every request would be simpler, but would add a round trip to all reads.
+
+**Cost.** One more round trip for a Redis write whose group was used, or whose lane served a scan, since the last reading, which is up to 22 ms old. Likewise for a request that meets such a write under way. Clusters with only C++ clients hold nothing.
+A proxy that loses all its witnesses at once is fenced some 50 ms later, however soon it finds others.
+
+**What remains.** Two memory nodes that are paused with the compute node hide the pause until a third answers. A stop of the clock for under 60 ms goes unnoticed, and delays a fence by as much. Compute nodes of 0.3 have no gate.
+
+**Tests.** `src/testing/sim/scenarios/stopped_clocks_test.cc` pauses an owner at each moment of a write, and all four tests failed without the fix. `abandoned_writes_test.cc` pauses a proxy with its witness.
+`src/protocol/lease/lease_periods_test.cc` has the rules for readings. The tester's run was not repeated.

@@ -28,6 +28,6 @@ A compute node makes 44 round trips a second to each memory node that holds copi
 Four compute nodes and 24 memory nodes idled on 0.66 cores, where it was 0.27; one run each, on a crowded machine. Larger clusters were not measured.
 
 **What remains.** A node that reaches the replicas is not fenced when only its link to the client or to the owner fails; see [the abandoned write](bug-an-abandoned-write-lands-late.md).
-A node judges by the replicas that it has heard of, so a partition that begins just as a copy moves is judged by the earlier set.
+A partition that began just as a copy moved was [judged by the earlier set](bug-a-stale-route-misleads-the-fence.md).
 
 **Tests.** `tests/test_abandoned_writes.py`, the recorded `cut_off_with_memory_nodes`, and `src/testing/sim/scenarios/abandoned_writes_test.cc`, which tries every split of five memory nodes that leaves the owner its quorum. All three failed without the fix.

@@ -30,7 +30,8 @@ struct Lane {
   // Of the requests that wait for a range to be served, or at the gate.
   size_t parked_bytes = 0;
   Sessions sessions{loop, server, lease_holder.lease_periods()};
-  PauseGate pause_gate{loop, server, lease_holder.lease_periods(), parked_bytes, options.shares.parked_calls};
+  PauseGate pause_gate{loop, server, lease_holder.lease_periods(), parked_bytes,
+                       options.shares.parked_calls};
   NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.

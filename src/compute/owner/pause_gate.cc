@@ -17,7 +17,11 @@ Counter held("weir_owner_requests_held_for_clocks_total",
 
 PauseGate::PauseGate(io::Loop& loop, rpc::Server& server, lease::LeasePeriods& lease_periods,
                      size_t& held_size, size_t held_size_max)
-    : loop_(loop), server_(server), lease_periods_(lease_periods), held_size_(held_size), held_size_max_(held_size_max) {}
+    : loop_(loop),
+      server_(server),
+      lease_periods_(lease_periods),
+      held_size_(held_size),
+      held_size_max_(held_size_max) {}
 
 bool PauseGate::Passes(rpc::ReplyTo to, Keys keys, Use use) {
   if (resumed_ != nullptr && resumed_->session == to.session && resumed_->call == to.call)

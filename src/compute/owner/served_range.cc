@@ -90,7 +90,8 @@ void ServedRange::PutOffForFencedWrite(rpc::ReplyTo to) {
 // Once a sender is known to be fenced, the read is put off anyway.
 PauseGate::Use ServedRange::UseOfRead(std::optional<std::string_view> key) {
   Senders& senders = writes_.senders();
-  return !senders.empty() && (!key || writes_.recent_keys().MayContain(*key)) && !senders.AnyFenced()
+  return !senders.empty() && (!key || writes_.recent_keys().MayContain(*key)) &&
+                 !senders.AnyFenced()
              ? PauseGate::Use::kReadPastWrite
              : PauseGate::Use::kRead;
 }

@@ -217,7 +217,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::pair<size_t, Task> KeepWrite(Requester to, const wire::Write& /*request*/,
                                     const std::shared_ptr<LongWrite>& write) {
     return {write->bytes.size() + write->operations.size() * sizeof(Operation), [this, to, write] {
-              if (lane_.server.IsOpen(to)) Submit(to, write->request, write->operations.front(), write);
+              if (lane_.server.IsOpen(to))
+                Submit(to, write->request, write->operations.front(), write);
             }};
   }
 
@@ -267,7 +268,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   template <class Steps>
-  void Submit(Requester to, const wire::Write& request, const Operation& first, const Steps& steps) {
+  void Submit(Requester to, const wire::Write& request, const Operation& first,
+              const Steps& steps) {
     ServedRange* served_range = Locate(to, request, {first.key});
     if (served_range == nullptr) return;
     if (!Sessions::Covers(request, served_range->log().range().replicas)) {
@@ -315,7 +317,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (range == nullptr) return;
     if constexpr (std::same_as<Request, wire::Get>) {
       if (request.at == wire::kLatest &&
-          HoldRead(to, request, *range, range->UseOfRead(request.key), PauseGate::KeysOf(request.key)))
+          HoldRead(to, request, *range, range->UseOfRead(request.key),
+                   PauseGate::KeysOf(request.key)))
         return;
     } else if constexpr (std::same_as<Request, wire::Hold>) {
       if (!request.route_only && HoldRead(to, request, *range, range->UseOfRead())) return;

@@ -13,8 +13,8 @@
 #include "common/io/loop/loop.h"
 #include "memory/replica/repair/findings.h"
 #include "protocol/pool/arena.h"
-#include "protocol/topology/route.h"
 #include "protocol/topology/replica_sets.h"
+#include "protocol/topology/route.h"
 
 namespace weir::replica {
 

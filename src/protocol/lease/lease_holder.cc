@@ -59,8 +59,10 @@ LeaseHolder::LeaseHolder(io::Loop& loop, Directory& directory, std::string node,
       background_tasks_timer_(loop, [this] { DoBackgroundTasks(); }),
       brisk_timer_(loop, [this] { BeatBriskly(); }),
       postponed_timer_(loop, [this] { SendPostponed(); }),
-      lease_periods_(loop, LeasePeriods::LengthFor(timeout),
-                     [this](Instant asked, auto urgency) { AskForRenewal(asked, urgency); }, kClockWitnessCount) {
+      lease_periods_(
+          loop, LeasePeriods::LengthFor(timeout),
+          [this](Instant asked, auto urgency) { AskForRenewal(asked, urgency); },
+          kClockWitnessCount) {
   background_tasks_timer_.After(0ns);
 }
 

@@ -39,7 +39,8 @@ bool LeaseMonitor::Session::OnFrame(std::string_view frame) {
                                     wire::Vacancy, wire::Renewal>(frame, handle);
 }
 
-LeaseMonitor::LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas)
+LeaseMonitor::LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets,
+                           VisitReplicas visit_replicas)
     : loop_(loop),
       replica_sets_(replica_sets),
       visit_replicas_(std::move(visit_replicas)),

@@ -17,7 +17,11 @@ Counter fences("weir_lease_fences_total",
 }  // namespace
 
 LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, Ask ask, size_t witness_count)
-    : loop_(loop), length_(length), ask_(std::move(ask)), witness_count_(witness_count), timer_(loop, [this] { Tick(); }) {
+    : loop_(loop),
+      length_(length),
+      ask_(std::move(ask)),
+      witness_count_(witness_count),
+      timer_(loop, [this] { Tick(); }) {
   timer_.After(0ns);
 }
 

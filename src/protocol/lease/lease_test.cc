@@ -71,7 +71,8 @@ class Leases : public testing::Test {
     for (const std::string name : {"c0", "c1", "c2", "c3"}) computes_.emplace_back(*this, name);
     for (const std::string& memory : memories_) {
       LeaseMonitor& lease_monitor = lease_monitors_.emplace_back(
-          loop_, replica_sets_, [this, memory](std::optional<RangeId> only, LeaseMonitor::Visit visit) {
+          loop_, replica_sets_,
+          [this, memory](std::optional<RangeId> only, LeaseMonitor::Visit visit) {
             if (!only) ++survey_count_;
             for (const auto& [id, route] : fenced_) {
               if (only.value_or(id) != id) continue;

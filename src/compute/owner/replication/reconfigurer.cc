@@ -128,12 +128,15 @@ bool Reconfigurer::QuorumHasAppliedSet() {
     const std::string& name = follower.peer().name();
     if (now < next_apply_calls_[name]) continue;
     next_apply_calls_[name] = now + kApplyCallPause;
-    follower.peer().calls().Call(wire::Advance{follower.ticket(), {.commit = std::min(follower.written(), log_.commit())}, log_.held_by_all()},
-                                 apply_calls_.Guard([this, name](const auto& result) {
-                                   if (!result.ok()) return;
-                                   next_apply_calls_[name] = Instant::max();
-                                   Step();
-                                 }));
+    follower.peer().calls().Call(
+        wire::Advance{follower.ticket(),
+                      {.commit = std::min(follower.written(), log_.commit())},
+                      log_.held_by_all()},
+        apply_calls_.Guard([this, name](const auto& result) {
+          if (!result.ok()) return;
+          next_apply_calls_[name] = Instant::max();
+          Step();
+        }));
   }
   step_timer_.Within(kApplyCallPause);
   return false;

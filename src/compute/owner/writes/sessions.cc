@@ -21,7 +21,11 @@ Counter late("weir_owner_writes_past_deadline_total",
 }  // namespace
 
 Sessions::Sessions(io::Loop& loop, rpc::Server& server, const lease::LeasePeriods& own_lease)
-    : loop_(loop), server_(server), own_lease_(own_lease), first_clock_(loop), sweep_timer_(loop, [this] { Sweep(); }) {}
+    : loop_(loop),
+      server_(server),
+      own_lease_(own_lease),
+      first_clock_(loop),
+      sweep_timer_(loop, [this] { Sweep(); }) {}
 
 bool Sessions::IsAhead(uint64_t deadline, Instant now) const {
   const Duration left = lease::Distance(clock().At(now), deadline);

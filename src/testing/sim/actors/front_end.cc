@@ -21,7 +21,8 @@ void FrontEnd::Ask(lease::LeasePeriods::Urgency urgency) {
                                                       const auto& contact) {
     lease_periods_.OnReading(witness, reading);
     lease_periods_.OnContact(contact);
-    if (lease_periods_.confirmed() >= reading.asked) answered_question_ = std::max(answered_question_, when);
+    if (lease_periods_.confirmed() >= reading.asked)
+      answered_question_ = std::max(answered_question_, when);
     *last_answer_ = world_.now();
     world_.After(length_, [last = last_answer_, heard = world_.now(), tell = on_silence_] {
       if (*last == heard) tell();

@@ -77,14 +77,17 @@ class StoppedClocks : public Scenario {
   }
 };
 
-TEST_F(StoppedClocks, NoOldWriteLandsOnALaterOne) { AtEveryMoment(&Stage::ExpectALaterWriteToLast); }
+TEST_F(StoppedClocks, NoOldWriteLandsOnALaterOne) {
+  AtEveryMoment(&Stage::ExpectALaterWriteToLast);
+}
 
 TEST_F(StoppedClocks, AMemoryNodeOnTheSameMachineHidesNoPause) {
   AtEveryMoment([](Stage& stage) {
     stage.Pause(stage.scene().memory(0));
     for (const size_t index : {1, 2}) {
       // Only its answers to the lease's questions are late.
-      stage.scene().memory(index).process()->threads().back()->StallUntil(stage.scene().now() + 140ms);
+      stage.scene().memory(index).process()->threads().back()->StallUntil(stage.scene().now() +
+                                                                          140ms);
     }
     stage.ExpectALaterWriteToLast();
   });
