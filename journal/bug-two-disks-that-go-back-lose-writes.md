@@ -1,42 +1,51 @@
-# Two disks that go back lose writes in silence
+# Two disks that went back lost writes in silence
 
-Open. We first held that no fix exists. [A review](#a-fix-is-possible) found one, which is not built.
+**Status: fixed.** Independent testers (models) found it. One rolled two disks back by under 2 s. Another rolled them back by 8 s while etcd was down.
 
-**Found by** independent testers (models). One rolled two disks back by under 2 s. Another rolled them back by 8 s while etcd was down.
+A range's third copy was away or behind, and the other two acknowledged a write. They and the owner died, and both disks
+returned as they were before it. The range opened without the write, and the status was healthy.
 
-**How it shows.** A range's third copy is away or behind. The other two acknowledge a write. They and the owner die, and both disks
-return as they were before it. The range opens without the write, and the status is healthy.
+## Cause
 
-**Cause.** A node notices an old disk by its mark in etcd, and these disks are no older than their marks.
+A node notices an old disk by its mark in etcd, and these disks were no older than their marks. Every stored byte was as after a power cut just before the write, after which the range must open.
+So something besides the two disks has to record each write before it is acknowledged.
 
-**Why it seemed beyond a fix.** Take two runs that are the same until the two disks have the contents that they later return with.
+We first held that no fix exists, since waiting for the third copy stops writes when one node fails, and waiting for etcd stops them when etcd does.
+An independent reviewer (a model) saw that whichever answers first will do.
 
-1. In the first, the power fails there. No further write is acknowledged.
-2. In the second, A and B go on and acknowledge a write, of which neither C nor etcd hears. Then all processes die, and the disks go back.
+## Fix
 
-After the restart every byte on the three disks and in etcd is the same in both runs, and compute nodes keep nothing. So the nodes must
-do the same in both. In the first they must open the range, as a power cut loses nothing and needs no operator. So they open it in the second.
+A record commits once three members hold it, or once a quorum holds it and etcd has marks from that quorum which cover it. The owner asks for the marks when the third copy is 3 ms late.
+Two old disks then either leave a copy, or count as lost and close the range. A mark names only what was durable, so a power cut closes nothing.
+The voting rule and the stored formats are as before. The protection begins once a range's owner and memory nodes run 0.4.0.
 
-Only ruling the second run out would help: something besides A and B would have to record each write before it is acknowledged. If that is C,
-one node's failure stops writes. If it is etcd, writes stop without etcd, and each waits for it. Both break a promise. Telling etcd
-once that C is away does not do, as the disks may go back to a time after that. More frequent marks shorten the window, but not during
-an outage of etcd. A client that saw the acknowledgment knows better, but need not outlive the failure or ever call again.
+Under `--ack memory` any disk from within a run shows a crash, so one mark for each run is enough.
 
-**What a user can do.** Treat starting on disk snapshots as a restore, and use disks that honour syncs. One such disk alone is harmless.
+The first version had two faults:
 
-**Test.** `tests/test_open_folders.py`, expected to fail.
+- It waited 5 ms for the third copy at every write. Beside a node that was always a little slow, writes took 7.2 ms where a scenario allows 4. Now the owner asks at once for 250 ms after etcd was the quicker.
+- It counted a new member as the third copy at once. Two disks from before the change do not name that member, so no take-over waits for it. Now it counts once the change has committed.
 
-## A fix is possible
+The reviewer's design also let a fourth memory node note the commit point. We did not build that. After a power cut every range would have to wait for every memory node, and one that stayed away would keep all ranges closed until an operator came.
 
-An independent reviewer (a model) tried to refute the argument, on paper. The two runs are indeed alike, so a third party must record each write. But the argument tries only "always C" and "always etcd". It overlooks "whichever answers".
+## Cost
 
-1. The owner acknowledges a write, or shows it to a read, once two replicas hold it and a **third party** has durably noted its epoch and position.
-2. Usually that is C, by holding the record. If C is a few milliseconds late, the owner sends the commit point to another memory node, which journals it. If none answers, it goes to etcd. One note covers all ranges of a lane's turn.
-3. A take-over without a majority of voters already waits for every member. It now also reads the notes of etcd and of all memory nodes that are not declared lost. It closes the range if one is beyond the log that it would adopt.
+Under `--ack disk`, while a memory node and etcd are both away, that node's ranges take no writes, get no new owner and get no new copy. That is so in a cluster of any size, and also during an election in etcd.
 
-A note names only what has committed, so a plain power cut closes nothing. In the second run, either C has the write, or a note closes the range. Neither one node's failure nor etcd's alone stops writes.
+With three memory nodes and etcd on one disk, at 10,000 writes a second, the median write took:
 
-**Its cost.** Each write waits for the third answer, or for one more round trip. After a power cut, a range also waits for nodes that hold none of it.
-A cluster of only three memory nodes must refuse writes while one of them and etcd are both away, which is the test's case.
+| | Before | After |
+| --- | --- | --- |
+| All nodes up | 1.2 ms | 2.2 ms |
+| One memory node dead | 1.3 ms | 9.2 ms |
 
-**What no fix can reach.** If the third party goes back too, the argument holds again. So the limit would be three rollbacks, not two.
+Each figure is from one run of 4 s on a crowded machine. Larger clusters space their marks by up to 20 ms to spare etcd, so their writes wait longer. That was not measured.
+
+## What is left
+
+If the third party loses its record too, the stored bytes are again those of a power cut. So three faults together can still lose a write: two disks and etcd, or three disks.
+An owner that takes over just as a set of two gains a third member counts that member at once (read).
+
+## Tests
+
+`tests/test_two_old_disks.py` and `two_old_disks_test.cc`. The models' `MARKS` cases allow any two rollbacks or losses, and fail if one mark is enough.

@@ -8,6 +8,8 @@
  *
  * A node may stop cleanly, crash, or lose anything and notice it, at any time and in any number.
  * It may also go back unnoticed to an earlier disk, but not while another copy is lost.
+ * With MARKS a record commits on two copies only once etcd has their marks, and any two nodes may
+ * go back or be lost. Without it, the checks show what holds when etcd loses all marks.
  *
  * Not modelled: memory versus disk inside a replica, torn verbs, freeing the log,
  * changes of replica set, retries, snapshots, and liveness beyond "a basis exists".
@@ -68,6 +70,9 @@ typedef Replica {
   byte epoch;
   bool blank;           /* holds no copy, at most a promise */
   Facts facts;
+#ifdef MARKS
+  byte marked;          /* a disk with a shorter log is noticed */
+#endif
   byte handles;         /* owners whose handle works */
   byte harm             /* since it last rejoined; only the fault budget and the checks read this */
 }
@@ -84,6 +89,9 @@ typedef Owner {
   byte aligned;         /* replicas that were cut since they were fenced */
   byte counted;         /* replicas whose completions count */
   byte holds[3];        /* length that each replica is believed to hold */
+#ifdef MARKS
+  byte marked[3];       /* and to have a mark for */
+#endif
   byte joining;         /* attached in quarantine */
   byte to_hold[3];      /* lengths that such a one must hold, and that must commit, before it rejoins */
   byte to_commit[3];
@@ -174,6 +182,9 @@ inline decide(state, answered) {
 /* An operator may declare any silent node lost, except during a rollback of another. */
 #ifdef NO_ROLLBACK_ALONE
 #define MAY_DECLARE(heard) true
+#elif defined(MARKS)
+#define IS_WHOLE(set, r) (HAS(set, r) && replica[r].harm < FORGOT)
+#define MAY_DECLARE(heard) (heard == ALL || IS_WHOLE(heard, 0) || IS_WHOLE(heard, 1) || IS_WHOLE(heard, 2))
 #else
 #define UNDONE(heard, r) (HAS(heard, r) && replica[r].harm == ROLLED_BACK)
 #define MAY_DECLARE(heard) (heard == ALL || !UNDONE(heard, 0) && !UNDONE(heard, 1) && !UNDONE(heard, 2))
@@ -182,6 +193,9 @@ inline decide(state, answered) {
 inline fence() {
   it.epoch = EPOCH(o);
   me.aligned = me.aligned & ~BIT(r);
+#ifdef MARKS
+  me.marked[r] = 0;
+#endif
 #ifdef NO_REVOKE
   it.handles = it.handles | BIT(o)
 #else
@@ -263,7 +277,19 @@ inline commit_to(end) {
 #else
 #define COPIES 2
 #endif
-#define ON_QUORUM(n) (HOLDS(0, n) + HOLDS(1, n) + HOLDS(2, n) >= COPIES)
+#ifdef NO_SECOND_MARK
+#define MARKS_NEEDED 1
+#else
+#define MARKS_NEEDED 2
+#endif
+#ifdef MARKS
+#define MARKED(r, n) (HAS(me.counted, r) && me.marked[r] >= (n))
+#define WITNESSED(n) (me.holds[0] >= (n) && me.holds[1] >= (n) && me.holds[2] >= (n) || \
+                      MARKED(0, n) + MARKED(1, n) + MARKED(2, n) >= MARKS_NEEDED)
+#else
+#define WITNESSED(n) true
+#endif
+#define ON_QUORUM(n) (HOLDS(0, n) + HOLDS(1, n) + HOLDS(2, n) >= COPIES && WITNESSED(n))
 #define ALL_HAVE_VOTED (me.counted == ALL && me.aligned == ALL && me.joining == 0)
 
 /* The owner commits as soon as it can: a completion that is late only promises less. */
@@ -443,6 +469,9 @@ end:
           fi
 #ifndef NO_DEAD_TAIL
        :: !HAS(me.aligned, r) && j < it.log.length -> keep_old(); cut(it.log, j)
+#ifdef MARKS
+          ; it.marked = (it.marked < j -> it.marked : j)
+#endif
 #endif
        :: else ->
           if
@@ -455,6 +484,15 @@ end:
        me.aligned = me.aligned | BIT(r);
        advance()
      }
+
+#ifdef MARKS
+  :: d_step { WORKS && HAS(me.aligned & me.counted, r) && me.holds[r] > MAX(me.marked[r], me.commit) ->
+       me.marked[r] = me.holds[r];
+       it.marked = it.log.length;
+       cut(it.old, 0);
+       advance()
+     }
+#endif
 
   /* Attach a replica that was not in the basis, or has restarted. This fence takes an equal epoch. */
   :: d_step { me.phase >= STARTING && EPOCH(o) >= it.epoch &&
@@ -520,6 +558,9 @@ end:
 #ifdef NO_ROLLBACK_ALONE
 #define MAY_LOSE MAY_RESTART
 #define MAY_ROLL_BACK MAY_RESTART
+#elif defined(MARKS)
+#define MAY_LOSE (MAY_RESTART && MAY_DECLARE((ALL & ~BIT(r))))
+#define MAY_ROLL_BACK MAY_LOSE
 #else
 #define MAY_LOSE (MAY_RESTART && OTHERS_HARM < ROLLED_BACK)
 #define MAY_ROLL_BACK (MAY_RESTART && OTHERS_HARM < FORGOT)
@@ -579,6 +620,11 @@ end:
           od
        fi;
        d_step {
+#ifdef MARKS
+         how = (how == ROLLED_BACK && (kept == NOTHING -> 0 : kept) < it.marked -> FORGOT : how);
+         /* A disk from after a noticed loss has a record of it. One from before is not modelled. */
+         how = (how == ROLLED_BACK && it.harm == FORGOT -> FORGOT : how);
+#endif
          if
          :: how >= FORGOT ->
             if

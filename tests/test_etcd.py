@@ -127,15 +127,18 @@ def test_an_old_etcd_that_calls_a_member_lost_frees_nothing(cluster, tmp_path):
     assert everything(cluster.redis()) == rows
 
 
-def test_a_node_is_replaced_while_etcd_is_down(new_cluster):
+def test_a_node_that_died_while_etcd_was_down_is_replaced_once_it_is_back(new_cluster):
     cluster = new_cluster
     cluster.up(memory=4, compute_args="--replace-after=2s --fixed-replicas")
     rows = fill_four_ranges(cluster)
     victim = wait_for_map(cluster)["ranges"][0]["replicas"][0]
     cluster.kill("etcd-0")
     cluster.kill(victim)
-    wait_until(lambda: all(victim not in entry["replicas"] for entry in cluster.status()["ranges"]))
+    wait_until(lambda: any("is to be kept on" in log.read_text()
+                           for log in cluster.dir.glob("logs/compute-*.log")))
+    assert everything(cluster.redis()) == rows
     cluster.start("etcd-0")
+    wait_until(lambda: all(victim not in entry["replicas"] for entry in cluster.status()["ranges"]))
     wait_for_map(cluster)
     assert everything(cluster.redis()) == rows
 

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from admin import call_etcd, everything, fill_four_ranges, write
+from admin import call_etcd, everything, fill_four_ranges, post_to_etcd, write
 from closures import wait_until_closed
 from cluster import weir
 from journal_folders import freeze, journal_folder, start_with_journal_folder
@@ -224,11 +224,13 @@ def test_a_disk_that_its_snapshot_stood_in_for_is_old_though_its_journal_is_long
     cluster.wait_healthy()
     write(cluster.patient(), {b"key": b"small"})
     wait_until(lambda: marks(cluster)["memory-0"]["durable_end"] > snapshot_end)
-    cluster.kill("etcd-0")  # So the journal gets ahead of its mark.
+    early_marks = call_etcd(cluster, "range", "journals")["kvs"]
     cluster.kill("memory-2")
     write(cluster.patient(), {b"key": bytes(50_000)})
     for name in ("compute-0", "compute-1", *NAMES[:2]):
         cluster.kill(name)
+    for mark in early_marks:  # So the journal is ahead of its mark.
+        post_to_etcd(cluster, "kv/put", {"key": mark["key"], "value": mark["value"]})
 
     def put_back(copy):
         shutil.move(tmp_path / copy, cluster.dir / part)
@@ -237,7 +239,6 @@ def test_a_disk_that_its_snapshot_stood_in_for_is_old_though_its_journal_is_long
 
     shutil.move(cluster.dir / part, tmp_path / "crashed")
     put_back("snapshot")
-    cluster.start("etcd-0")
     cluster.start("memory-0")
     cluster.kill("memory-0", signal.SIGTERM)
     shutil.rmtree(cluster.dir / part)

@@ -3,7 +3,6 @@
 import errno
 import os
 import shutil
-import signal
 from contextlib import suppress
 from threading import Event, Thread
 from unittest import mock
@@ -12,7 +11,6 @@ import redis
 
 import test_space
 from admin import owner_of
-from journal_folders import freeze
 from open_bugs import open_bug, promise
 from preload import preload
 from released_folders import unpack
@@ -35,32 +33,6 @@ def test_a_stopped_cluster_returns_to_a_wiped_etcd_that_a_new_node_met_first(clu
         wait_for_log(cluster, "newcomer", "serves at")
         done = cluster.run("local", "start", "memory-0", check=False)
         promise(done.returncode == 0, done.stderr)
-
-
-@open_bug("two disks that go back to a time after their last marks in etcd pass for a power cut")
-def test_two_disks_that_go_back_while_the_third_copy_is_away_are_noticed(cluster, tmp_path):
-    def outcome():
-        status = cluster.status()
-        if "may have lost acknowledged writes" in str(status["problems"]):
-            return "closed"
-        return status["healthy"] and cluster.patient().get("key").decode()
-
-    cluster.patient().set("key", "old")
-    cluster.kill("etcd-0")  # Or the disks could go back only 2 s.
-    cluster.kill("memory-2")
-    for name in NAMES[:2]:
-        freeze(cluster, name)
-        shutil.copytree(cluster.dir / name, tmp_path / name)
-        cluster.kill(name, signal.SIGCONT)
-    cluster.patient().set("key", "new")
-    for name in ("compute-0", "compute-1", *NAMES[:2]):
-        cluster.kill(name)
-    for name in NAMES[:2]:
-        shutil.rmtree(cluster.dir / name)
-        shutil.move(tmp_path / name, cluster.dir / name)
-    for name in ("etcd-0", *NAMES, "compute-0", "compute-1"):
-        cluster.start(name)
-    promise(wait_until(outcome) != "old", "the range opened without an acknowledged write")
 
 
 @open_bug("a start that must make a file can lose its reserve to what fills the device",

@@ -26,6 +26,7 @@ class Crashes(Faults):
     COUNTERS = Faults.COUNTERS | {"weir_disk_reused_bytes_total", "weir_store_cold_reads_total"}
 
     def _faults(self, ack: str) -> list[Fault]:
+        self._ack = ack
         return [self.kill_compute, self.kill_owner, self.delay_a_retry, self.kill_memory,
                 self.freeze_memory, self.kill_one_of_each, self.freeze_one_of_each,
                 self.kill_with_successor, self.freeze_with_successor, self.kill_unflushed,
@@ -162,13 +163,21 @@ class Crashes(Faults):
     def fail_over_without_etcd(self) -> None:
         """An owner freezes and wakes, and then one node of each role dies."""
         first = self._owner()
-        victims = self._chance.choice(self._others(first)), self._any("memory")
+        compute, memory = self._chance.choice(self._others(first)), self._any("memory")
         self._kill_at_once("etcd-0")
         with self._frozen(first):
             self._traffic.wait_for_service()
-        self._kill_at_once(*victims)
+        if self._ack == "memory":
+            self._kill_at_once(compute, memory)
+            self._traffic.wait_for_service()
+        else:
+            self._kill_at_once(compute)
+            self._traffic.wait_for_service()
+            self._kill_at_once(memory)
+            time.sleep(1)  # Two copies take no writes without etcd.
+        self._cluster.start("etcd-0")
         self._traffic.wait_for_service()
-        for name in ("etcd-0", *victims):
+        for name in (compute, memory):
             self._cluster.start(name)
 
     def split_and_move(self) -> None:

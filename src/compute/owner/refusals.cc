@@ -27,6 +27,7 @@ Reason reasons[] = {
     {Refusal::kPool, "pool", "the pool of the range's replicas is full"},
     {Refusal::kDisk, "disk", "the disks of the range's replicas are full"},
     {Refusal::kQuorum, "quorum", "the range has no quorum"},
+    {Refusal::kEtcd, "etcd", "a copy of the range is away or behind, and etcd does not answer"},
     {Refusal::kQueue, "queue", "too many writes are waiting for the range"},
     {Refusal::kRetries, "retries", "the range remembers too many unacknowledged writes"},
     {Refusal::kUnread, "unread", "the keys could not be read"},

@@ -14,6 +14,7 @@ enum class Refusal : uint8_t {
   kDisk,
   kBacklog,
   kQuorum,
+  kEtcd,
   kQueue,
   kRetries,
   kUnread,

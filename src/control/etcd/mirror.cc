@@ -10,6 +10,8 @@ namespace {
 // keys, so a gap has the keys listed again only when this time is over.
 constexpr Duration kWatchTime = 30s;
 
+bool IsMark(const Etcd::Entry& entry) { return entry.key.starts_with(JournalKey("")); }
+
 }  // namespace
 
 Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener)
@@ -93,6 +95,8 @@ bool Mirror::Watch() {
 }
 
 bool Mirror::Absorb(const std::vector<Etcd::Entry>& entries, bool replace) {
+  // While a memory node is away, marks come with every write.
+  if (!replace && std::ranges::all_of(entries, IsMark)) return true;
   ClusterState news;
   ApplyAll(entries, news);
   if (replace || news.record) {

@@ -349,7 +349,7 @@ void Membership::Run() {
     if (status.ok()) {
       spdlog::info("in touch with etcd again");
     } else {
-      spdlog::warn("requests go on while most memory nodes answer, but: {}",
+      spdlog::warn("requests go on while all memory nodes answer, but: {}",
                    std::string(status.message()));
     }
     last = status;

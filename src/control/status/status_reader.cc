@@ -121,7 +121,15 @@ void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {
   if (!local_dir_.empty() && (remedy.empty() || TroubleOf(etcd) == EtcdTrouble::kNoLeader)) {
     remedy = Command("local up", local_dir_);
   }
-  problems.insert(place, {CauseOf(etcd), remedy.empty() ? "start etcd" : remedy});
+  std::string cause = CauseOf(etcd);
+  const auto needs_marks = [](const RangeStatus& range) {
+    return range.serving && range.caught_up.size() < wire::kReplicaCount;
+  };
+  if (TroubleOf(etcd) != EtcdTrouble::kNearlyFull &&
+      std::ranges::any_of(status.ranges, needs_marks)) {
+    cause += "; without it, ranges that lack a copy take no writes";
+  }
+  problems.insert(place, {std::move(cause), remedy.empty() ? "start etcd" : remedy});
 }
 
 void StatusReader::AddRates(ClusterStatus& status) {

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/clock.h"
+#include "common/base/counter.h"
 #include "common/io/disk/file_error.h"
 #include "control/etcd/registry.h"
 
@@ -13,6 +14,12 @@ namespace {
 constexpr Duration kTick = 500ms;
 constexpr uint64_t kTicksPerMark = 4;
 constexpr int kTakeAttemptsMax = 4;
+// Between the marks that owners ask for. Forty nodes then make 2,000 writes a second at most.
+constexpr Duration kSpacingPerNode = 500us;
+constexpr Duration kSpacingMax = 20ms;
+
+Counter asked_marks("weir_journal_asked_marks_total",
+                    "Marks sent to etcd because writes waited that no third copy held");
 
 auto Patiently(Duration patience, const auto& call) {
   const Instant deadline = Now() + patience;
@@ -73,6 +80,7 @@ void EtcdRecorder::Start(std::function<uint64_t()> journal_durable_end,
                          std::function<std::vector<RangeId>()> held_ranges) {
   held_ranges_ = std::move(held_ranges);
   journal_durable_end_ = std::move(journal_durable_end);
+  end_at_save_ = mark_.durable_end;
   thread_ = std::thread(&EtcdRecorder::Run, this);
 }
 
@@ -80,9 +88,44 @@ void EtcdRecorder::Stop(uint64_t token) {
   if (!thread_.joinable()) return;
   stop_.Open();
   thread_.join();
+  marker_.Stop();
   save_due_ = true;
   if (LeaveMark(token).ok() || token == 0) return;
   spdlog::warn("etcd has no record of this stop, so the node will catch up before it votes again");
+}
+
+void EtcdRecorder::MarkJournal(OnMarked done) {
+  const bool is_covered = run_marked_ && marked_end_ >= journal_durable_end_();
+  is_covered ? done(true) : MarkSoon(std::move(done));
+}
+
+void EtcdRecorder::MarkRun(OnMarked done) {
+  if (run_marked_) return done(true);
+  MarkSoon([this, done = std::move(done)](bool /*left*/) mutable { done(run_marked_); });
+}
+
+void EtcdRecorder::MarkSoon(OnMarked done) {
+  const std::lock_guard lock(waiters_mutex_);
+  waiters_.push_back(std::move(done));
+  if (waiters_.size() == 1) marker_.Submit([this] { ServeWaiters(); });
+}
+
+void EtcdRecorder::ServeWaiters() {
+  const bool stops = stop_.WaitFor(std::max<Duration>(last_asked_ + spacing_.load() - Now(), 0s));
+  last_asked_ = Now();
+  std::unique_lock lock(waiters_mutex_);
+  std::vector<OnMarked> waiters = std::exchange(waiters_, {});
+  lock.unlock();
+  ++asked_count_;
+  asked_marks.Add();
+  const bool left = !stops && WriteMark(/*token=*/0).ok();
+  for (OnMarked& waiter : waiters) waiter(left);
+}
+
+void EtcdRecorder::FitSpacing() {
+  const std::lock_guard lock(etcd_mutex_);
+  const absl::StatusOr<int64_t> node_count = etcd_.Count(control::JournalKey(""));
+  if (node_count.ok()) spacing_ = std::min(*node_count * kSpacingPerNode, kSpacingMax);
 }
 
 std::string EtcdRecorder::AddressOf(const std::string& node_name) {
@@ -93,9 +136,12 @@ std::string EtcdRecorder::AddressOf(const std::string& node_name) {
 void EtcdRecorder::Run() {
   // At once too, as etcd may be away by the time that they are needed.
   ReadAddresses();
+  uint64_t asked_count = 0;
   for (uint64_t tick = 1; !stop_.WaitFor(kTick); ++tick) {
     if (addresses_wanted_.exchange(false)) ReadAddresses();
-    if (tick % kTicksPerMark == 0) LeaveMark(/*token=*/0).IgnoreError();
+    if (tick % kTicksPerMark != 0 || !LeaveMark(/*token=*/0).ok()) continue;
+    if (asked_count != asked_count_) FitSpacing();
+    asked_count = asked_count_;
   }
 }
 
@@ -106,14 +152,22 @@ absl::Status EtcdRecorder::SaveRun() {
   return absl::OkStatus();
 }
 
-// It reads first, as etcd may have been wiped or restored since the last write.
 absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   const uint64_t durable_end = journal_durable_end_();
-  // A run that journals nothing, or holds no range, leaves other folders as good as they were.
-  const std::vector<RangeId> held = held_ranges_();
-  if (std::exchange(mark_.durable_end, durable_end) != durable_end) end_moved_ = save_due_ = true;
+  if (std::exchange(end_at_save_, durable_end) != durable_end) save_due_ = true;
   if (save_due_) SaveRun().IgnoreError();
-  if (end_moved_ && !held.empty() && run_saved_) mark_.run = run_;
+  return WriteMark(token);
+}
+
+// It reads first, as etcd may have been wiped or restored since the last write.
+absl::Status EtcdRecorder::WriteMark(uint64_t token) {
+  const std::lock_guard lock(etcd_mutex_);
+  const uint64_t durable_end = journal_durable_end_();
+  if (std::exchange(mark_.durable_end, durable_end) != durable_end) end_moved_ = true;
+  std::vector<RangeId> held;
+  if (mark_.run != run_ || !mark_.formers.empty()) held = held_ranges_();
+  // A run that journals nothing, or holds no range, leaves other folders as good as they were.
+  if ((end_moved_ || asked_count_ > 0) && !held.empty() && run_saved_) mark_.run = run_;
   mark_.token = token;
   for (const RangeId range : held) mark_.Outdate(range);
   const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
@@ -122,7 +176,14 @@ absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   if (stored.ok() && stored->cluster_id == mark_.cluster_id && stored->start > mark_.start) {
     return absl::AlreadyExistsError("a later process has this node's name");
   }
-  return entry->value == mark_.ToJson() ? absl::OkStatus() : Replace(*entry, mark_).status();
+  if (entry->value != mark_.ToJson()) {
+    const absl::StatusOr<bool> swapped = Replace(*entry, mark_);
+    WEIR_TRY(swapped.status());
+    if (!*swapped) return absl::AbortedError(key_ + " in etcd has changed meanwhile");
+  }
+  marked_end_ = durable_end;
+  run_marked_ = mark_.run == run_;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<bool> EtcdRecorder::Replace(const control::Etcd::Entry& entry,
@@ -132,6 +193,7 @@ absl::StatusOr<bool> EtcdRecorder::Replace(const control::Etcd::Entry& entry,
 }
 
 void EtcdRecorder::ReadAddresses() {
+  const std::lock_guard lock(etcd_mutex_);
   const auto state = control::ReadState(etcd_, control::MemberKey(""));
   if (!state.ok()) return;
   for (const auto& [name, member] : state->members) directory_.SetAddress(name, member.address);

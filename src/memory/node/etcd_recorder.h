@@ -2,21 +2,25 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <thread>
 
 #include "common/base/latch.h"
+#include "common/io/loop/thread_pool.h"
 #include "control/etcd/etcd.h"
 #include "memory/node/journal_mark.h"
 #include "protocol/topology/directory.h"
 
 namespace weir::node {
 
-// A memory node's pending calls to etcd besides its membership, on a thread that nothing waits for.
+// A memory node's calls to etcd besides its membership, on threads of its own.
 //
 // Every few seconds it leaves a mark of how far the journal is durable. A node that starts with
 // less than its mark has an old disk. A mark that is late, lost or restored is only lower, so it
 // never accuses a disk wrongly. From a clean stop to the next start, the mark also holds the stop's
 // token. The recorder also looks up the addresses that repairs ask for.
+//
+// It also leaves a mark whenever an owner asks, for a write that no third copy holds.
 //
 // Offsets do not compare between two copies of a disk that have both been run on. So each run has
 // a higher number than the last, and saves it in its folders. The mark names the run that gave it
@@ -50,6 +54,14 @@ class EtcdRecorder {
   // Leaves a last mark, with the token unless that is 0.
   void Stop(uint64_t token);
 
+  // Thread-safe, after Start(). `done` runs on any thread, perhaps at once, and says whether etcd
+  // has taken a mark that covers what was durable at the call.
+  using OnMarked = absl::AnyInvocable<void(bool)>;
+  void MarkJournal(OnMarked done);
+  // The same for a mark that names this run. That is enough under --ack memory, where any disk from
+  // within the run shows a crash, and so a loss.
+  void MarkRun(OnMarked done);
+
   // Thread-safe. It may be empty or outdated, but is then right a moment later.
   std::string AddressOf(const std::string& node_name);
 
@@ -57,9 +69,14 @@ class EtcdRecorder {
   void Run();
   absl::Status SaveRun();
   absl::Status LeaveMark(uint64_t token);
+  void MarkSoon(OnMarked done);
+  void ServeWaiters();
+  void FitSpacing();
+  absl::Status WriteMark(uint64_t token);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const JournalMark& mark);
   void ReadAddresses();
 
+  std::mutex etcd_mutex_;  // After Start(). Also for `mark_` and `end_moved_`.
   control::Etcd etcd_;
   const std::string key_;
   const Duration patience_;
@@ -70,14 +87,26 @@ class EtcdRecorder {
   uint64_t found_token_ = 0;
   bool missed_run_ = false;
   uint64_t run_ = 0;
-  bool run_saved_ = false;
+  std::atomic<bool> run_saved_ = false;
+  uint64_t end_at_save_ = 0;
   bool save_due_ = true;
   bool end_moved_ = false;
   JournalMark mark_;
+  // What etcd has taken.
+  std::atomic<uint64_t> marked_end_ = 0;
+  std::atomic<bool> run_marked_ = false;
+
+  std::mutex waiters_mutex_;
+  std::vector<OnMarked> waiters_;
+  std::atomic<uint64_t> asked_count_ = 0;  // Of the marks that were waited for.
+  std::atomic<Duration> spacing_{};
+  Instant last_asked_;
+
   Directory directory_;
   std::atomic<bool> addresses_wanted_ = false;
   Latch stop_;
   std::thread thread_;
+  io::ThreadPool marker_{"marks", 1};  // Unlike the other thread, it never waits for the disk.
 };
 
 }  // namespace weir::node

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <httplib.h>
 
+#include <future>
 #include <mutex>
 #include <numeric>
 
@@ -130,6 +131,32 @@ TEST_F(EtcdRecorderTest, ATokenIsTakenOnceAndOnlyInItsCluster) {
   EXPECT_EQ(Start(), 0);
   Stop(7);
   EXPECT_EQ(Start("another"), 0);
+}
+
+TEST_F(EtcdRecorderTest, AMarkIsConfirmedOnlyOnceEtcdHasIt) {
+  const auto await = [this](auto ask) {
+    std::promise<bool> promise;
+    std::future<bool> left = promise.get_future();
+    std::invoke(ask, *recorder_,
+                [promise = std::move(promise)](bool done) mutable { promise.set_value(done); });
+    return left.get();
+  };
+  const auto past = [this] {
+    return EtcdRecorder(etcd_.endpoints(), "cluster", "memory-0", 9).ReadMark(1, 0).value();
+  };
+  Start();
+  const auto end = std::make_shared<std::atomic<uint64_t>>();
+  recorder_->Start([end] { return end->load(); }, [] { return std::vector<RangeId>{7}; });
+  EXPECT_TRUE(await(&EtcdRecorder::MarkRun));
+  EXPECT_TRUE(past().missed_run);
+
+  proxy_.Set(Proxy::Writes::kAreHeld);
+  *end = 100;
+  EXPECT_FALSE(await(&EtcdRecorder::MarkJournal));
+  EXPECT_TRUE(await(&EtcdRecorder::MarkRun));
+  proxy_.Set(Proxy::Writes::kPass);
+  EXPECT_TRUE(await(&EtcdRecorder::MarkJournal));
+  EXPECT_EQ(past().durable_end, 100);
 }
 
 TEST_F(EtcdRecorderTest, AStopsWriteDoesNotLandAfterTheNextStart) {

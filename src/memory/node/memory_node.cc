@@ -179,6 +179,11 @@ class MemoryNode final : public Node {
             [this] {
               return recorder_->TakeToken([this](uint64_t run) { return folders_.Renew(run); });
             },
+        .leave_mark =
+            [this](auto done) {
+              options_.node.ack_disk ? recorder_->MarkJournal(std::move(done))
+                                     : recorder_->MarkRun(std::move(done));
+            },
         .level = [this] { return folders_.level(); },
         .raise_level = [this](uint32_t level) { return folders_.RaiseLevel(level); },
         .name = options_.node.name,

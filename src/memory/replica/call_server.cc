@@ -132,7 +132,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup, wire::RaiseLevel>();
   Offer<wire::Purge>();
-  OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison>();
+  OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison, wire::LeaveMark>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
     server_.Reply(to, steady_time_.Read());
   });
@@ -339,6 +339,14 @@ void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica
   if (request.size_needed > wire::kRecordSizeMax) return server_.Fail(to, Code::kTooLarge);
   replica.SetHeldByAll(request.held_by_all);
   server_.Reply(to, Grant(replica, request));
+}
+
+void CallServer::Handle(ReplyTo to, const wire::LeaveMark& /*request*/, Replica& /*replica*/) {
+  node_.environment.leave_mark([this, to](bool left) {
+    loop_.Post([this, to, left] {
+      left ? server_.Reply(to, rpc::Done{}) : server_.Fail(to, Code::kRetry, "etcd took no mark");
+    });
+  });
 }
 
 std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoint& point,

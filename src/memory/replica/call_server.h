@@ -14,6 +14,7 @@
 #include "memory/replica/repair/verifier.h"
 #include "memory/replica/steady_time.h"
 #include "memory/replica/writes/indexer.h"
+#include "protocol/wire/mark_calls.h"
 
 namespace weir::replica {
 
@@ -62,6 +63,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Discard& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::JudgeRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::LeaveMark& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
               ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);

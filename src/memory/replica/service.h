@@ -79,6 +79,9 @@ struct Environment {
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
   // is none. Open() calls it once, and fails if it does.
   std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
+  // Has what is kept elsewhere unmask any disk that lacks something that the node has acknowledged
+  // so far, and says on any thread whether it does. Thread-safe. It must not block.
+  std::function<void(absl::AnyInvocable<void(bool)>)> leave_mark;
   // The level that the disks are durably marked with, and a blocking way to raise it. Thread-safe.
   std::function<uint32_t()> level = [] { return kFirstLevel; };
   std::function<absl::Status(uint32_t)> raise_level;

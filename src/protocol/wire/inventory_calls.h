@@ -25,6 +25,7 @@ enum class ReplicaCall : uint8_t {
   kFetchRows = 11,
   kBury = 12,
   kVerify = 13,
+  kLeaveMark = 14,
   kReadLog = 40,
   kListLogFiles = 41,
   kCopyLogFile = 42,

@@ -20,6 +20,7 @@
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/inventory_calls.h"
 #include "protocol/wire/lease_messages.h"
+#include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/purge_calls.h"
@@ -52,6 +53,7 @@ Lines Messages() {
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, CountClears,
                      Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile, FetchRows>();
   schema.AddMessages<Cover, AwaitMoves>();
+  schema.AddMessages<LeaveMark>();
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});
   schema.Add(io::Bundle::Kind{});

@@ -7,6 +7,7 @@
 #include "common/base/counter.h"
 #include "compute/owner/replication/replicator.h"
 #include "protocol/quorum/standing.h"
+#include "protocol/wire/mark_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -16,12 +17,14 @@ using wire::Standing;
 constexpr Duration kBackoffMin = 500us;
 constexpr Duration kBackoffMax = 200ms;
 constexpr Duration kPumpRetry = 2ms;
+constexpr Duration kMarkRetry = 50ms;
 constexpr Duration kSilentAfter = 250ms;
 // A replica that lacks a range this new is probably about to apply the split, which beats a copy.
 constexpr Duration kSplitGrace = 500ms;
 
 constexpr size_t kBytesPendingMax = 4 * kMiB;
 constexpr size_t kVerbsPendingMax = 4096;
+constexpr size_t kMarksPendingMax = 32;
 constexpr size_t kPeerUnsentMax = 16 * kMiB;
 
 Counter detaches("weir_owner_replica_detaches_total", "Times that a replica stopped following");
@@ -206,6 +209,7 @@ void Follower::Pump() {
   if (streaming() && link_.sent < log_.window().start()) return Detach("it fell too far behind");
   Book();
   PostVerbs();
+  if (log_.wants_marks()) RequestMark();
   if (!streaming()) return;
   if (const std::optional<Instant> expiry = link_.segments.single_expiry()) {
     lane_.loop.now() < *expiry ? pump_timer_.NoLaterThan(*expiry) : void(Shrink());
@@ -345,6 +349,30 @@ void Follower::PostVerbs() {
     verbs.Flush();
     ++link_.verbs_pending;
   }
+}
+
+void Follower::RequestMark() {
+  if (!counts() || held() <= std::max(link_.mark_asked, log_.commit())) return;
+  if (link_.marks_pending >= kMarksPendingMax) return;
+  if (lane_.loop.now() < link_.next_mark) return pump_timer_.NoLaterThan(link_.next_mark);
+  ++link_.marks_pending;
+  // Under --ack memory one mark covers the node's whole run.
+  link_.mark_asked = link_.ack_disk ? held() : UINT64_MAX;
+  const auto done = [this, asked = link_.mark_asked](const auto& result) {
+    if (result.code == rpc::Code::kRevoked) return Detach(result.detail);
+    --link_.marks_pending;
+    if (result.ok()) {
+      link_.marked = std::max(link_.marked, asked);
+    } else if (result.code == rpc::Code::kUnsupported) {
+      // Release 0.3.0 cannot be asked, and must serve while its peers restart for an upgrade.
+      link_.marked = link_.mark_asked = UINT64_MAX;
+    } else {
+      link_.mark_asked = link_.marked;
+      link_.next_mark = lane_.loop.now() + kMarkRetry;
+    }
+    log_.OnFollowerProgress();
+  };
+  peer_.calls().Call(wire::LeaveMark{link_.ticket}, link_lifetime_.Guard(done));
 }
 
 void Follower::OnCompletion(const pool::Completion& completion) {

@@ -37,7 +37,8 @@ class Follower final : Peer::Subscriber {
   // Starts from the take-over's fence once that is answered, if by a voter. Else like Attach().
   void Await(OnFenceReply& on_reply);
 
-  // Sends whatever is due: a sync, records, a probe, a request for segments, an end of quarantine.
+  // Sends whatever is due: a sync, records, a probe, a request for a mark or for segments, an end
+  // of quarantine.
   void Pump();
   // Sets room aside for the records that have been closed, as far as there is any.
   void Book();
@@ -79,6 +80,8 @@ class Follower final : Peer::Subscriber {
   // How much of the owner's log it has in memory, and how much of that counts as held.
   Position written() const { return link_.written; }
   Position held() const { return link_.ack_disk ? link_.durable : link_.written; }
+  // How much of the log it could not lose without noticing.
+  Position marked() const { return std::min(held(), link_.marked); }
   // Whether a peer can fetch the log up to there from it.
   bool CanSupply(Position target) const { return attached() && written() >= target; }
   // Whether it has lately left all its verbs unanswered.
@@ -111,6 +114,7 @@ class Follower final : Peer::Subscriber {
     Position written = 0;
     Position flushed = 0;  // A FLUSH was posted for it.
     Position durable = 0;
+    Position marked = 0;
     uint64_t probed_round = 0;
     uint64_t confirmed_round = 0;
     size_t verbs_pending = 0;
@@ -131,6 +135,10 @@ class Follower final : Peer::Subscriber {
     Position enrolled_at = 0;
     bool rejoining = false;
 
+    Position mark_asked = 0;
+    size_t marks_pending = 0;
+    Instant next_mark;
+
     uint32_t level = 0;  // Of its folders.
     bool raising_level = false;
   };
@@ -143,6 +151,7 @@ class Follower final : Peer::Subscriber {
   void OnSynced(const rpc::Result<wire::Sync::Reply>& result);
   void Stream(const wire::Room& room);
   void PostVerbs();
+  void RequestMark();
   std::optional<Need> UnmetNeed() const;
   void RequestSegments();
   void Request(Need need);

@@ -16,6 +16,10 @@ constexpr size_t kRecordSizeWanted = 32 * kKiB;
 constexpr size_t kWaiterCountMax = 100'000;
 // A quorum that has committed nothing for this long gets no new writes.
 constexpr Duration kUnresponsiveAfter = 250ms;
+// How long a commit waits for the third copy alone, before it also tries etcd.
+constexpr Duration kThirdCopyPatience = 3ms;
+// For so long after etcd was the quicker, it is tried at once.
+constexpr Duration kThirdCopyDistrust = 250ms;
 constexpr Duration kIdleAfter = 50ms;
 constexpr Duration kShrinkAfter = 1s;
 // How long a rival that has fenced a minority gets to fence a majority.
@@ -43,6 +47,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       floor_(adoption.floor.value_or(Floor(began_))),
       turn_end_(lane.loop, [this] { EndTurn(); }),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
+      third_timer_(lane.loop, [this] { ScheduleTurnEnd(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
       lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }),
       lost_node_timer_(lane.loop, [this] { LookForLostNode(); }) {
@@ -78,6 +83,8 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       late != adoption.unanswered.end() ? follower.Await(*late->second) : follower.Attach();
     }
   }
+  if (state_.swapping) newcomer_ = &followers_.back();
+  newcomer_added_at_ = first_commit_;
 }
 
 size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes) {
@@ -153,8 +160,11 @@ void Replicator::ChangeReplicas(std::vector<std::string> names, bool swapping) {
   WEIR_CHECK(settled());
   Append(swapping ? log::Kind::kSwap : log::Kind::kReplicas, log::Replicas{std::move(names)});
   MarkUrgent();
+  newcomer_ = nullptr;
+  newcomer_added_at_ = window_.end();
   for (Follower& follower : followers_) {
     const bool stays = Has(range().replicas, follower.peer().name());
+    if (stays && !follower.member()) newcomer_ = &follower;
     follower.Become(stays ? Role::kMember : Role::kRetired);
   }
 }
@@ -232,13 +242,11 @@ bool Replicator::OfMajority(Test test) const {
       [&](const Follower& follower) { return follower.counts() && std::invoke(test, follower); });
 }
 
-bool Replicator::delayed_by_freeze() const {
-  return frozen_ && OnMajority(&Follower::held) > commit_;
-}
+bool Replicator::delayed_by_freeze() const { return frozen_ && Committable() > commit_; }
 
 // What only a freeze keeps from committing is no sign of overload, and a freeze is short.
 size_t Replicator::backlog() const {
-  const Position held = frozen_ ? std::max(commit_, OnMajority(&Follower::held)) : commit_;
+  const Position held = frozen_ ? std::max(commit_, Committable()) : commit_;
   return window_.end() + writes_.size() - held;
 }
 
@@ -351,9 +359,48 @@ bool Replicator::CompleteIsDue() const {
   });
 }
 
+// One in quarantine will do, as a take-over that lacks voters reads the log of every member.
+// But it would not ask a newcomer, if two disks went back to before the record that adds it.
+Position Replicator::HeldByThree() const {
+  std::array<Position, wire::kReplicaCount> highest{};  // Descending.
+  for (const Follower& follower : followers_) {
+    const bool is_known = &follower != newcomer_ || commit_ >= newcomer_added_at_;
+    Position held = follower.member() && is_known ? follower.held() : 0;
+    for (Position& place : highest) {
+      if (held > place) std::swap(held, place);
+    }
+  }
+  return highest.back();
+}
+
+Position Replicator::Committable() const {
+  const Position on_three = std::min(OnMajority(&Follower::held), HeldByThree());
+  return std::max(on_three, OnMajority(&Follower::marked));
+}
+
+bool Replicator::ThirdCopyIsLate(Position committable) {
+  const Position on_majority = OnMajority(&Follower::held);
+  const Position on_three = HeldByThree();
+  const Instant now = lane_.loop.now();
+  if (committable > std::max(on_three, commit_)) third_distrusted_until_ = now + kThirdCopyDistrust;
+  if (on_majority <= std::max(committable, commit_)) {
+    third_timer_.Cancel();
+    return false;
+  }
+  if (on_three >= third_target_) {
+    third_target_ = on_majority;
+    third_due_ = now + kThirdCopyPatience;
+  }
+  // Under --ack memory each replica is asked only once.
+  if (now >= third_due_ || now < third_distrusted_until_ || !lane_.options.ack_disk) return true;
+  third_timer_.NoLaterThan(third_due_);
+  return false;
+}
+
 void Replicator::AdvanceQuorum() {
+  const Position held = Committable();
+  wants_marks_ = ThirdCopyIsLate(held);
   // Records of earlier epochs commit only together with this epoch's start record.
-  const Position held = OnMajority(&Follower::held);
   if (!frozen_ && held > commit_ && held >= first_commit_) {
     const bool urgent_commits = commit_ < urgent_ && held >= urgent_;
     commit_ = held;

@@ -22,6 +22,8 @@ namespace weir::owner {
 //   2. It does not move until a majority holds this epoch's start record. An earlier epoch's record
 //      could be on a majority and yet be cut by a log of a higher rank.
 //   3. The window has every record of this epoch that has yet to commit.
+//   4. Three members have held the log up to the commit point, or else etcd has marks that cover it
+//      from a majority. So two disks that go back in time cannot take it away unnoticed.
 //
 // Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
 // verb that was posted after NextRound() returned n. Every majority is one of the Votes of the
@@ -104,7 +106,9 @@ class Replicator {
 
   // Whether a quorum follows the log, and has not left it uncommitted for long.
   bool responsive() const;
-  // The bytes that a quorum has yet to hold.
+  // Whether a quorum holds records that wait for etcd, as the third copy is late.
+  bool wants_marks() const { return wants_marks_; }
+  // The bytes that have yet to commit, unless only a freeze holds them back.
   size_t backlog() const;
   // Whether a quorum has granted room for a write, if it is appended next.
   bool FindRoom(Need need);
@@ -177,6 +181,10 @@ class Replicator {
   void JoinTurn();
   void EndTurn();
   void AdvanceQuorum();
+  Position HeldByThree() const;
+  // As far as invariants 1 and 4 allow.
+  Position Committable() const;
+  bool ThirdCopyIsLate(Position committable);
   uint64_t LastConfirmed();
   void TrimWindow();
   void OnIdle();
@@ -194,6 +202,7 @@ class Replicator {
 
   bool turn_end_scheduled_ = false;  // First, as the followers have this line prefetched.
   bool has_news_ = false;
+  bool wants_marks_ = false;
   Lane& lane_;
   Listener& listener_;
   log::RangeState
@@ -217,6 +226,13 @@ class Replicator {
   Instant appended_at_;
   Instant uncommitted_since_;  // Since the last progress, or since there has been any to make.
   WaitQueue<Waiter> commit_waiters_;
+  // The third copy is late unless it holds the log this far by then.
+  Position third_target_ = 0;
+  Instant third_due_;
+  Instant third_distrusted_until_;
+  // The latest member, and the end of a record by which the set has it.
+  const Follower* newcomer_ = nullptr;
+  Position newcomer_added_at_ = 0;
 
   uint64_t round_ = 1;
   bool round_posted_ = false;
@@ -229,6 +245,7 @@ class Replicator {
   LaneId rival_;
   io::Deferred turn_end_;
   io::Timer idle_timer_;
+  io::Timer third_timer_;
   io::Timer rival_timer_;
   io::Timer lost_log_timer_;
   io::Timer lost_node_timer_;

@@ -83,7 +83,7 @@ bool Admission::IsLogFull() const {
 }
 
 Refusal Admission::ObstacleTo(const Applicant& applicant) {
-  if (!log_.responsive()) return Refusal::kQuorum;
+  if (!log_.responsive()) return log_.wants_marks() ? Refusal::kEtcd : Refusal::kQuorum;
   if (!applicant.decided && IsLogFull()) return Refusal::kBacklog;
   if (log_.FindRoom(applicant.need)) return Refusal::kNone;
   switch (log_.ShortageFor(applicant.need)) {

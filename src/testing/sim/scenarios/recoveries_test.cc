@@ -189,6 +189,14 @@ TEST_F(Scenario, ALateOrderFoundsNothingInsideARangeThatHasJoinedItsKeys) {
   EXPECT_FALSE(scene.Holds(0, 9));
 }
 
+void StopNodeThreeAndJoin(Scene& scene, const Route& upper) {
+  scene.StopCleanly(3);
+  // Or the join would wait for its word, if the other two copies were filled from one source.
+  scene.compute().directory()->SetLost("memory-3", true);
+  ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
+  scene.compute().directory()->SetLost("memory-3", false);
+}
+
 // The upper range is closed when the order is planned. Then its nodes return, and it is joined.
 // Node 3 misses that, and the joined range's nodes are away when the order arrives.
 TEST_F(Scenario, ALateOrderFoundsNothingInsideAJoinedRangeWhoseCopiesAreSilent) {
@@ -204,8 +212,7 @@ TEST_F(Scenario, ALateOrderFoundsNothingInsideAJoinedRangeWhoseCopiesAreSilent) 
   take.range.replicas = {"memory-3", "memory-6", "memory-7"};
   for (const size_t index : {4, 5}) scene.memory(index).Start();
   scene.Pass(3s);
-  scene.StopCleanly(3);
-  ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
+  StopNodeThreeAndJoin(scene, upper);
   scene.Pass(1s);
   scene.Put("x", "new");
   const Route joined = RouteOf(scene, "x");
@@ -265,8 +272,7 @@ TEST_F(Scenario, ALateOrderFoundsNothingInsideAJoinedRangeOnNodesThatAreSilentTw
   Route upper;
   const wire::Take take = PlanWithoutThreeNodes(scene, upper);
   scene.Pass(3s);
-  scene.StopCleanly(3);
-  ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
+  StopNodeThreeAndJoin(scene, upper);
   scene.Pass(1s);
   DeliverWhileTheyAreAwayAgain(scene, take, /*frees_old_copies=*/true);
 }

@@ -76,6 +76,7 @@ void MemoryNode::Start() {
       .mergers = process.AddExecutor(world().chance().Between(1, 4)),
       .journal_durable_end = mark_.journal_durable_end,
       .take_token = [this] { return TakeToken(); },
+      .leave_mark = [this](auto done) { LeaveMark(std::move(done)); },
       .level = [this] { return level_; },
       .raise_level =
           [this](uint32_t level) {
@@ -238,6 +239,16 @@ absl::StatusOr<uint64_t> MemoryNode::TakeToken() {
   if (!EtcdFails(/*one_in=*/16)) return std::exchange(mark_.token, 0);
   if (world().chance().OneIn(2)) mark_.token = 0;  // Only the answer was lost.
   return absl::UnavailableError("etcd does not answer");
+}
+
+void MemoryNode::LeaveMark(absl::AnyInvocable<void(bool)> done) {
+  auto answer = [this, end = service_->journal_durable_end(), done = std::move(done)]() mutable {
+    if (etcd_away_ || EtcdFails(/*one_in=*/64)) return done(false);
+    mark_.journal_durable_end = std::max(mark_.journal_durable_end, end);
+    done(true);
+  };
+  const Duration delay = Duration(100us) * (etcd_reliable_ ? 10 : world().chance().Spread(2, 100));
+  world().After(delay, stopping_.Guard(std::move(answer)));
 }
 
 void MemoryNode::End() {

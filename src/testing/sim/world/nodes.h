@@ -114,6 +114,8 @@ class MemoryNode final : public Node {
   bool took_token() const { return took_token_; }
   // Otherwise etcd sometimes fails it, so that a clean stop is followed by quarantine.
   void MakeEtcdReliable() { etcd_reliable_ = true; }
+  // Meanwhile it takes none of the marks that owners ask for.
+  void set_etcd_away(bool away) { etcd_away_ = away; }
 
   // `watch` runs after each start, and after each turn that may have changed a replica.
   void set_watch(std::function<void()> watch) { watch_ = std::move(watch); }
@@ -138,6 +140,7 @@ class MemoryNode final : public Node {
   void CheckDiskId();
   bool EtcdFails(uint64_t one_in);
   absl::StatusOr<uint64_t> TakeToken();
+  void LeaveMark(absl::AnyInvocable<void(bool)> done);
 
   std::function<void()> watch_;
   Lifetime stopping_;
@@ -160,6 +163,7 @@ class MemoryNode final : public Node {
   Mark mark_;
   bool took_token_ = false;
   bool etcd_reliable_ = false;
+  bool etcd_away_ = false;
 };
 
 struct Cluster {

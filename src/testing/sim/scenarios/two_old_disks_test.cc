@@ -1,0 +1,101 @@
+// Two disks of a range go back to just before a write, and its owner is gone.
+
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+using Backups = std::array<MemoryNode::Disks, 2>;
+
+Backups CopyTwoDisks(Scene& scene) {
+  return {scene.memory(0).CopyDisks(), scene.memory(1).CopyDisks()};
+}
+
+bool OpensOn(Scene& scene, Backups backups) {
+  scene.RestartComputeAndClient();
+  for (const size_t index : {0, 1, 2}) {
+    MemoryNode& node = scene.memory(index);
+    const MemoryNode::Mark mark = node.mark();
+    node.Kill();
+    node.set_mark(mark);  // None of the regular marks has come between.
+    if (index < backups.size()) node.ReplaceDisks(std::move(backups[index]));
+    node.set_etcd_away(false);
+    node.Start();
+  }
+  return scene.Take(scene.first);
+}
+
+// `hinder` tries to keep the write from node 2.
+bool OpensAfterTwoDisksGoBack(Scene& scene, const std::function<void()>& hinder) {
+  scene.Put("x", "old");
+  scene.Pass(1s);
+  hinder();
+  Backups backups = CopyTwoDisks(scene);
+  scene.Put("x", "new");
+  return OpensOn(scene, std::move(backups));
+}
+
+void SetEtcdAway(Scene& scene, bool away) {
+  for (const size_t index : {0, 1, 2}) scene.memory(index).set_etcd_away(away);
+}
+
+TEST_F(Scenario, TwoOldDisksAreNoticedIfTheThirdCopyWasAway) {
+  Scene scene(3);
+  EXPECT_FALSE(OpensAfterTwoDisksGoBack(scene, [&] { scene.memory(2).Kill(); }));
+}
+
+TEST_F(Scenario, TwoOldDisksAreNoticedIfTheThirdCopyWasBehind) {
+  Scene scene(3);
+  EXPECT_FALSE(OpensAfterTwoDisksGoBack(scene, [&] { scene.Freeze(2, 0s, 1s); }));
+}
+
+TEST_F(Scenario, TwoOldDisksAreNoticedIfTheyDoNotKnowTheThirdCopy) {
+  Scene scene(4);
+  scene.memory(2).Kill();
+  scene.Put("x", "old");
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  while (!scene.Votes(3, 1)) scene.Pass(10us);
+  Backups backups = CopyTwoDisks(scene);
+  scene.Pass(1s);
+  scene.Put("x", "new");
+  scene.memory(3).Kill();
+  EXPECT_FALSE(OpensOn(scene, std::move(backups)));
+}
+
+TEST_F(Scenario, TwoOldDisksLoseNothingIfEtcdWasAway) {
+  Scene scene(3);
+  ASSERT_TRUE(OpensAfterTwoDisksGoBack(scene, [&] {
+    SetEtcdAway(scene, true);
+    scene.Freeze(2, 0s, 100ms);
+  }));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
+TEST_F(Scenario, TwoCopiesCommitOnlyWithTheMarksOfBoth) {
+  Scene scene(3);
+  scene.Put("x", "old");
+  scene.memory(1).set_etcd_away(true);
+  scene.memory(2).Kill();
+  scene.BeginPut("x", "new");
+  scene.Pass(1s);
+  EXPECT_EQ(scene.Get("x"), "old");
+  scene.memory(1).set_etcd_away(false);
+  scene.Pass(100ms);
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
+TEST_F(Scenario, TwoCopiesAndTheirMarksOutlastAPowerCut) {
+  Scene scene(3);
+  scene.memory(2).Kill();
+  scene.Put("x", "new");
+  scene.RestartComputeAndClient();
+  for (const size_t index : {0, 1, 2}) {
+    scene.memory(index).CutPower();
+    scene.memory(index).Start();
+  }
+  ASSERT_TRUE(scene.Take(scene.first));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
+}  // namespace
+}  // namespace weir::sim
