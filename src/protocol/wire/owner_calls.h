@@ -68,7 +68,7 @@ inline constexpr Stamp kLatest;
 // clock costs a kStaleNumber and never a second application.
 struct Write {
   static constexpr OwnerCall kType = OwnerCall::kWrite;
-  // How old that is, by the owner's clock. The number below which it refuses all is its horizon.
+  // How old that is at least, by the owner's clock. The range refuses all below its horizon.
   static constexpr Duration kHorizonLag = 30s;
   struct Reply {
     std::string_view outcomes;  // See protocol/wire/operations.h.
@@ -86,12 +86,13 @@ struct Write {
   std::string_view operations;
   uint64_t party = 0;  // Which of the client's users it is for. Overload is shared out among those.
   // An earlier attempt may yet be logged, so only a refusal that is logged too settles anything.
+  // A client that would rather wait does not say so yet.
   bool in_doubt = false;
   // If not 0, the client writes for others, who sent this in that period of its lease. The attempt
   // is then logged only before `deadline`, or one from an Extend; otherwise it gets kRetry.
   uint64_t lease_period = 0;
   uint64_t deadline = 0;  // By the lane's clock; 0 if the client has yet to read that.
-  // The lease period is over. Unless an earlier attempt was logged, a refusal is.
+  // Its lease period or its right has ended. Unless an earlier attempt was logged, a refusal is.
   bool withdrawn = false;
   // The lease period covers no range whose replicas have no quorum without these memory nodes.
   std::vector<std::string> unreached;
