@@ -6,6 +6,8 @@
 
 **Cause.** It needs two of its keys whose ranges share just one memory node. The planner does not promise that, and by its log it had settled on sets that shared two or three.
 
-**Fix.** After 200 vain draws the test drains a node and lets it take its share again. Its faults, limits and checks are unchanged.
+**A fix that failed.** After 200 vain draws, the test drained a node and let it take its share again. It failed in the same way under ASan. Each draw ran `weir status` twice, so by the count 400 slow commands left time for one layout or two. And a drain leaves all ranges on four nodes, where any two share two.
+
+**Fix.** The test asks once for each key, and tries every pair. If none fits it drains a node, and waits until that has copies again. It gives up after 20 layouts, and not after a time. Its faults and checks are unchanged.
 
 **Test.** That test itself.

@@ -1,5 +1,6 @@
 """Two disks of a range are wiped around its split, and the loss is then accepted."""
 
+import itertools
 import re
 
 from recorded.crashes import remove
@@ -9,7 +10,7 @@ from waiting import wait_until
 
 REOPENED = re.compile(r'^Reopened the range from (?:the start|"(.*?)") to (?:the end|"(.*?)")\. ',
                       re.MULTILINE)
-DRAWS_PER_LAYOUT = 200
+LAYOUTS_MAX = 20
 
 
 class Losses(Faults):
@@ -17,7 +18,7 @@ class Losses(Faults):
 
     def wipe_two_disks(self) -> None:
         """The third copy dies about the time of the split, and so lacks both parts' last writes."""
-        key, first, second, third = wait_until(self._choose_victims, 120)
+        key, first, second, third = self._choose_victims()
         if self._chance.random() < 0.3:
             self._cluster.kill(third)
             self._cluster.run("split", key)
@@ -49,15 +50,27 @@ class Losses(Faults):
         return listed
 
     def _choose_victims(self) -> list[str]:
-        """A key and its copies' nodes, if another key has only one copy on those."""
+        """A key and its copies' nodes, such that another key has only one copy on those."""
         keys = [*(prefix + "{00001}" for prefix in Groups.PREFIXES),
                 *(link + "/1" for link in Chain.LINKS)]
-        for _ in range(DRAWS_PER_LAYOUT):
-            key, spared = self._chance.sample(keys, 2)
-            victims = self._chance.sample(self._range(key)["replicas"], 3)
-            if len({*victims} & {*self._range(spared)["replicas"]}) == 1:
-                return [key, *victims]
-        # The planner may have settled on a layout that has no such keys.
+        for _ in range(LAYOUTS_MAX):
+            nodes = {key: self._range(key)["replicas"] for key in keys}
+            fitting = [key for key, spared in itertools.permutations(keys, 2)
+                       if len(nodes[key]) == 3 and len({*nodes[key]} & {*nodes[spared]}) == 1]
+            if fitting:
+                key = self._chance.choice(fitting)
+                return [key, *self._chance.sample(nodes[key], 3)]
+            self._change_layout()
+        raise AssertionError(f"no two ranges share just one node: {nodes}")
+
+    def _change_layout(self) -> None:
+        """On four nodes any two ranges share two, so the drained one must get copies again."""
+        name = self._any("memory")
         for command in ("drain", "undrain"):
-            self._cluster.run("node", command, victims[0])
-        return []
+            self._cluster.run("node", command, name)
+
+        def has_copies_again() -> bool:
+            ranges = self._cluster.status()["ranges"]
+            return 3 * sum(name in entry["replicas"] for entry in ranges) >= len(ranges)
+
+        wait_until(has_copies_again, 120)
