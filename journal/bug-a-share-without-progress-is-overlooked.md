@@ -10,6 +10,6 @@ One share was stopped and its `progress` removed, as the manual advises after da
 
 **Cost.** While the file is missing, the others list that share's files at each look. That was not measured.
 
-**What is left.** By reading, the quick look also misses change files that were removed from another share. `--verify` finds those.
+The quick look also [missed removed files](bug-a-backup-overlooks-missing-files.md).
 
 **Test.** `BackupPoints.AShareReachesOnlyAsFarAsTheOthers`.

@@ -63,8 +63,11 @@ class Backup:
         with open(self.log, "a") as log:
             self._process = subprocess.Popen([*self._words, *flags], stderr=log)
 
-    def stop(self) -> int:
+    def interrupt(self) -> None:
         self._process.terminate()
+
+    def stop(self) -> int:
+        self.interrupt()
         return self._process.wait(120)
 
     def kill(self) -> None:

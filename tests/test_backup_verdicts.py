@@ -1,6 +1,7 @@
 """A backup, a restore and the feed claim no more than is true."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 import subprocess
@@ -154,6 +155,44 @@ def test_a_stop_waits_for_the_base_or_fails(shared_cluster, tmp_path):
     with backup.running():
         wait_until(lambda: backup.said("carrying on"))
     assert restored(cluster, tmp_path) == {b"last": b"write"}
+
+
+def test_a_running_backup_starts_a_new_base_if_a_file_goes(shared_cluster, tmp_path):
+    cluster = emptied(shared_cluster)
+    with Backup(cluster, tmp_path).running() as backup:
+        cluster.patient().set("key", "value")
+        backup.next_point()
+        min(tmp_path.glob("keys-*/*/changes-*")).unlink()
+        wait_until(lambda: backup.said("new base .* files are missing"))
+    assert restored(cluster, tmp_path) == {b"key": b"value"}
+
+
+def test_a_share_announces_its_last_point_and_the_others_wait(shared_cluster, tmp_path):
+    low = Backup(emptied(shared_cluster), tmp_path, "--end=m", name="low")
+    high = Backup(shared_cluster, tmp_path, "--start=m", name="high")
+
+    def is_announced():
+        try:
+            fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        fcntl.lockf(lock, fcntl.LOCK_UN)
+        return False
+
+    (tmp_path / "points").mkdir()
+    with open(tmp_path / "points/lock", "w+") as lock, high.running(may_lag=True):
+        with low.running():
+            low.next_point()
+            fcntl.lockf(lock, fcntl.LOCK_SH)
+            began = time.monotonic()
+        assert time.monotonic() - began > 6
+        # It takes no point until somebody reads this.
+        draft = tmp_path / "points" / ("draft-" + high.said(r"keys-\w+")[0])
+        count = point_count(tmp_path)
+        wait_until(lambda: point_count(tmp_path) > count and not draft.exists())
+        os.mkfifo(draft)
+        high.interrupt()
+        wait_until(is_announced)
 
 
 def test_a_resumed_restore_goes_by_deadlines(shared_cluster, tmp_path):

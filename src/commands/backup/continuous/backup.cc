@@ -126,7 +126,11 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   };
   Gauge::Part own_lag(lag);
   Instant stop_deadline = Now() + kStopTimeMax;
+  io::FileDescriptor announcement;
   absl::Status status = workers.Run(3, work, [&] {
+    // The recorder may be busy for a long time yet.
+    announcement = is_stopping() && !recorder.has_taken_last() ? folder.AnnounceLastPoint()
+                                                               : io::FileDescriptor();
     own_lag.Set(recorder.lag() / 1s);
     if (!is_stopping()) stop_deadline = Now() + kStopTimeMax;
     if (Now() > stop_deadline) ended = true;

@@ -13,12 +13,13 @@ absl::StatusOr<Catalog> Catalog::Read(const Folder& folder) {
 }
 
 absl::StatusOr<Catalog::Reach> Catalog::FindReach(const Folder& folder, const Bounds& keys,
-                                                  UnixMs point) {
+                                                  UnixMs point, bool lists) {
   Reach reach{point};
   while (reach.point != 0) {
     Catalog catalog(folder);
-    WEIR_TRY(catalog.ReadShares(
-        [&](const std::string& name) { return catalog.SkimShare(name, reach.point); }));
+    WEIR_TRY(catalog.ReadShares([&](const std::string& name) {
+      return lists ? catalog.ListShare(name, reach.point) : catalog.SkimShare(name, reach.point);
+    }));
     const auto has_it = [&](const Share& share) { return share.reached == reach.point; };
     if (!catalog.FirstGap(keys, has_it) && catalog.CoverAll(reach.point, has_it)) break;
     // An interval that others have replaced lags too, but further than the one that is to blame.
@@ -31,6 +32,13 @@ absl::StatusOr<Catalog::Reach> Catalog::FindReach(const Folder& folder, const Bo
     reach.point = earlier;
   }
   return reach;
+}
+
+absl::StatusOr<UnixMs> Catalog::ListLastPoint(const Folder& folder, const std::string& share,
+                                              UnixMs point) {
+  Catalog catalog(folder);
+  WEIR_TRY(catalog.ListShare(share, point));
+  return catalog.shares_.empty() ? 0 : catalog.shares_.back().reached;
 }
 
 absl::Status Catalog::ReadShares(absl::FunctionRef<absl::Status(const std::string&)> read) {
@@ -46,17 +54,9 @@ absl::Status Catalog::ReadShares(absl::FunctionRef<absl::Status(const std::strin
 
 absl::Status Catalog::SkimShare(const std::string& name, UnixMs until) {
   const absl::StatusOr<ShareRecord> progress = folder_.Read<ShareRecord>(names::Progress(name));
-  if (absl::IsNotFound(progress.status()) || IsDamage(progress.status())) {
-    // A restore still counts it, by its generations.
-    WEIR_TRY(ReadShare(name));
-    Share& share = shares_.back();
-    if (const auto later = share.points.upper_bound(until); later != share.points.begin()) {
-      share.reached = std::prev(later)->first;
-    } else {
-      shares_.pop_back();
-    }
-    return absl::OkStatus();
-  }
+  // A restore still counts it, by its generations.
+  if (absl::IsNotFound(progress.status()) || IsDamage(progress.status()))
+    return ListShare(name, until);
   WEIR_TRY(progress.status());
   const auto generations = folder_.ListTimes(name, names::ParseGeneration);
   WEIR_TRY(generations.status());
@@ -75,12 +75,31 @@ absl::Status Catalog::SkimShare(const std::string& name, UnixMs until) {
   return absl::OkStatus();
 }
 
+// The latest generations usually do, and there may be years of them.
+absl::Status Catalog::ListShare(const std::string& name, UnixMs until) {
+  const auto generations = folder_.ListTimes(name, names::ParseGeneration);
+  WEIR_TRY(generations.status());
+  for (size_t count = 2;; count *= 2) {
+    const bool are_all = count >= generations->size();
+    WEIR_TRY(ReadShare(name, are_all ? 0 : (*generations)[generations->size() - count]));
+    Share& share = shares_.back();
+    const auto later = share.points.upper_bound(until);
+    const UnixMs last = later == share.points.begin() ? 0 : std::prev(later)->first;
+    if (last != 0 && (are_all || last == std::min(until, share.reached))) {
+      share.reached = last;
+      return absl::OkStatus();
+    }
+    shares_.pop_back();
+    if (are_all) return absl::OkStatus();
+  }
+}
+
 std::string Catalog::Share::Describe() const {
   return fmt::format("{} ({})", DescribeKeys(keys.value_or(Bounds{})), name);
 }
 
 // A running backup writes the progress last, so the listing has all that this names.
-absl::Status Catalog::ReadShare(const std::string& name) {
+absl::Status Catalog::ReadShare(const std::string& name, UnixMs first_generation) {
   Share& share = shares_.emplace_back(Share{name});
   const absl::StatusOr<ShareRecord> progress = folder_.Read<ShareRecord>(names::Progress(name));
   share.has_progress = progress.ok();
@@ -93,6 +112,7 @@ absl::Status Catalog::ReadShare(const std::string& name) {
   const auto generations = folder_.ListTimes(name, names::ParseGeneration);
   WEIR_TRY(generations.status());
   for (const UnixMs start : *generations) {
+    if (start < first_generation) continue;
     const absl::Status read = ReadGeneration(share, start);
     if (!absl::IsNotFound(read)) WEIR_TRY(read);
     // It has just been dropped, with all before it.
@@ -259,6 +279,11 @@ absl::StatusOr<Catalog::Plan> Catalog::PlanRestore(const Bounds& keys, UnixMs un
     plan.refusal = absl::DataLossError(fmt::format(
         "{0} is incomplete: {1}. It is whole up to {2}; to restore that, give --until {2}",
         folder_.path(), WhyNoPointAfter(*point) + remedy, FormatTime(*point)));
+  } else if (until > *point + kLossMax / 1ms && IsLastUpTo(*point, until)) {
+    plan.refusal = absl::DataLossError(fmt::format(
+        "{0} has no point near {1}: the backup or the cluster was stopped, or the backup's clock "
+        "leapt. The last before it is {2}; to restore that, give --until {2}",
+        folder_.path(), FormatTime(until), FormatTime(*point)));
   }
   return plan;
 }

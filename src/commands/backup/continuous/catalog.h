@@ -36,9 +36,14 @@ class Catalog {
   };
 
   static absl::StatusOr<Catalog> Read(const Folder& folder);
-  // The last point of these keys that counts, up to one that they have. It takes the shares'
-  // records at their word and lists no generation, so a running backup can afford it at each point.
-  static absl::StatusOr<Reach> FindReach(const Folder& folder, const Bounds& keys, UnixMs point);
+  // The last point of these keys that counts, up to one that they have. Unless it `lists` their
+  // files, it takes the shares' records at their word, which a running backup can afford at each
+  // point.
+  static absl::StatusOr<Reach> FindReach(const Folder& folder, const Bounds& keys, UnixMs point,
+                                         bool lists = false);
+  // The last up to `point` for which that share has all files, or 0.
+  static absl::StatusOr<UnixMs> ListLastPoint(const Folder& folder, const std::string& share,
+                                              UnixMs point);
 
   // In order.
   std::vector<UnixMs> Points(const Bounds& keys) const;
@@ -85,9 +90,10 @@ class Catalog {
 
   explicit Catalog(Folder folder) : folder_(std::move(folder)) {}
 
-  absl::Status ReadShare(const std::string& name);
-  // Adds the share with only its last point up to that one, if it has any.
+  absl::Status ReadShare(const std::string& name, UnixMs first_generation = 0);
+  // These two add the share as having reached its last point up to that one, if it has any.
   absl::Status SkimShare(const std::string& name, UnixMs until);
+  absl::Status ListShare(const std::string& name, UnixMs until);
   absl::Status ReadShares(absl::FunctionRef<absl::Status(const std::string&)> read);
   absl::Status ReadGeneration(Share& share, UnixMs start);
   void ExpectChanges(Share& share, UnixMs until) const;

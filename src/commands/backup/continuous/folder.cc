@@ -38,6 +38,13 @@ absl::Status Failure(std::string_view action, const std::filesystem::path& path,
   return io::FileError(error, fmt::format("cannot {} {}", action, path.string()));
 }
 
+io::FileDescriptor ReadLock(const std::filesystem::path& path, int flags) {
+  io::FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, 0600));
+  struct flock lock = {.l_type = F_RDLCK};
+  if (file && fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return file;
+  return io::FileDescriptor();
+}
+
 bool HasLock(const std::filesystem::path& path) {
   const io::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_WRLCK};
@@ -235,12 +242,15 @@ absl::StatusOr<io::FileDescriptor> Folder::Lock(const std::string& share) const 
 bool Folder::IsLocked(const std::string& share) const { return HasLock(path_ / share / "lock"); }
 
 io::FileDescriptor Folder::HoldForRestore() const {
-  io::FileDescriptor file(open((path_ / names::kCluster).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = {.l_type = F_RDLCK};
-  if (file && fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return file;
-  return io::FileDescriptor();
+  return ReadLock(path_ / names::kCluster, O_RDONLY);
 }
 
 bool Folder::IsHeldForRestore() const { return HasLock(path_ / names::kCluster); }
+
+io::FileDescriptor Folder::AnnounceLastPoint() const {
+  return ReadLock(path_ / names::kPoints / "lock", O_RDONLY | O_CREAT);
+}
+
+bool Folder::IsLastPointAnnounced() const { return HasLock(path_ / names::kPoints / "lock"); }
 
 }  // namespace weir::backup

@@ -156,6 +156,9 @@ class Folder {
   // Nothing is dropped while the descriptor lasts. It is empty where no backup can be running.
   io::FileDescriptor HoldForRestore() const;
   bool IsHeldForRestore() const;
+  // While the descriptor lasts, shares that are stopping expect one more point.
+  io::FileDescriptor AnnounceLastPoint() const;
+  bool IsLastPointAnnounced() const;
 
  private:
   // `place` is where the file is put for now.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/fsuid.h>
 
 #include <fstream>
@@ -125,6 +126,14 @@ TEST_F(BackupPoints, TheLastUpToTheTimeIsRestored) {
   EXPECT_EQ(Outcome(3000), "3");
   EXPECT_EQ(Outcome(2999), "2");
   EXPECT_THAT(Outcome(1999), HasSubstr("its first is " + FormatTime(2000)));
+}
+
+TEST_F(BackupPoints, NoneIsRestoredForAMuchLaterTime) {
+  AddGeneration({}, 1, 4);
+  AddChanges({}, 1000, {4000, 900'000}, [](ChangeSorter&) {});
+  EXPECT_EQ(Outcome(14'000), "4");
+  EXPECT_THAT(Outcome(14'001), HasSubstr("give --until " + FormatTime(4000)));
+  EXPECT_EQ(Outcome(), "4");
 }
 
 TEST_F(BackupPoints, AnyFileThatIsMissingCutChangedOrMisplacedIsRefused) {
@@ -259,6 +268,19 @@ TEST_F(BackupPoints, AShareReachesOnlyAsFarAsTheOthers) {
   expect_reach(20, nullptr);
 }
 
+TEST_F(BackupPoints, AListingReachesOnlyAsFarAsTheFiles) {
+  AddGeneration(kLow, 1, 11);
+  for (UnixMs first = 1; first < 11; first += 2)
+    AddGeneration(kHigh, first, first + 2, /*finished=*/first == 1, /*follows=*/first);
+  const auto reach = [this] { return Catalog::FindReach(folder(), kLow, 11'000, true).value(); };
+  EXPECT_EQ(reach().point, 11'000);
+  const std::string high = names::Share(kHigh);
+  ASSERT_TRUE(folder().Remove(names::Changes(names::Generation(high, 3000), {4000, 5000})).ok());
+  EXPECT_EQ(reach().point, 4000);
+  EXPECT_THAT(reach().laggard, HasSubstr(high));
+  EXPECT_EQ(Catalog::ListLastPoint(folder(), high, 11'000).value(), 4000);
+}
+
 TEST_F(BackupPoints, NoneIsDroppedDuringARestore) {
   AddGeneration({}, 1, 3);
   AddGeneration({}, 3, 5);
@@ -319,6 +341,15 @@ TEST_F(BackupPoints, VerifyingTellsMissingFilesFromAGapOfTheFeed) {
                                   names::Base(middle), names::Changes(middle, {4000, 5000})}) {
     EXPECT_FALSE(passes_without(name)) << name;
   }
+}
+
+TEST_F(BackupPoints, OpenBugVerifyingMissesChangesBeforeABaseOfVersion1) {
+  AddGeneration({}, 1, 3);
+  AddGeneration({}, 3, 5, /*finished=*/true, /*follows=*/0);
+  const std::string first = names::Generation(names::Share({}), 1000);
+  ASSERT_TRUE(folder().Remove(names::Changes(first, {2000, 3000})).ok());
+  const bool passes = Verify({.path = folder().path()}, worker_pool()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes), "passes");
 }
 
 TEST_F(BackupPoints, AnIntervalMayBeFarBehindAlthoughTheTimesAreClose) {

@@ -17,6 +17,8 @@ constexpr size_t kStretchesPerJob = 4;
 // Shares that are stopped within this time of each other save each other's last points.
 constexpr Duration kLingerTime = 2s;
 constexpr Duration kWarningPeriod = 1min;
+// A share looks for its files again after this many times as long as that took.
+constexpr int kRestPerListing = 100;
 
 Counter change_bytes("weir_backup_change_bytes_total", "Bytes of changes that were saved.");
 Counter gaps("weir_backup_gaps_total", "Times that the feed no longer had the changes to save.");
@@ -66,6 +68,12 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
     WEIR_TRY(base.status());
     if (base->whole_from != 0 && record_.point >= base->whole_from) {
       WEIR_TRY(NoteWhole());
+      const absl::StatusOr<bool> has_lost = HasLostFiles();
+      WEIR_TRY(has_lost.status());
+      if (*has_lost) {
+        WEIR_TRY(StartAnew("some of the folder's files are missing"));
+        continue;
+      }
       if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
     }
     // Asked first, as one may save the point and end at any moment.
@@ -73,16 +81,17 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
     WEIR_TRY(goes_on.status());
     if (reach_.point != whole_until_) NoteReach();
     if (!*goes_on) return absl::OkStatus();
-    if (last_ == kEndOfTime && is_stopping()) {
+    if (!has_taken_last() && is_stopping()) {
       const absl::StatusOr<Point> point = points_.Take();
       WEIR_TRY(point.status());
       last_ = point->time;
       lingers_until = Now() + kLingerTime;
     }
+    const bool may_end = Now() >= lingers_until && !folder_.IsLastPointAnnounced();
     const absl::StatusOr<std::optional<Point>> found = points_.After(record_.point);
     WEIR_TRY(found.status());
     const std::optional<Point>& next = *found;
-    if (!next && can_restore_last() && Now() >= lingers_until) return absl::OkStatus();
+    if (!next && can_restore_last() && may_end) return absl::OkStatus();
     WEIR_TRY(next ? AdvanceTo(*next) : worker_pool_.Sleep(kTickPeriod));
   }
 }
@@ -168,10 +177,19 @@ absl::Status Recorder::NoteWhole() {
   return ages_.Note(record_.point, Now());
 }
 
+absl::StatusOr<bool> Recorder::HasLostFiles() {
+  const Instant began = Now();
+  if (began < next_listing_) return false;
+  const absl::StatusOr<UnixMs> last = Catalog::ListLastPoint(folder_, share_, whole_until_);
+  WEIR_TRY(last.status());
+  next_listing_ = began + std::max(Points::kPeriod, kRestPerListing * (Now() - began));
+  return std::exchange(whole_until_, *last) != *last;
+}
+
 // Trouble with the files of others must not stop this share.
 void Recorder::NoteReach() {
   const absl::StatusOr<Catalog::Reach> reach =
-      Catalog::FindReach(folder_, options_.keys, whole_until_);
+      Catalog::FindReach(folder_, options_.keys, whole_until_, /*lists=*/has_taken_last());
   if (reach.ok()) {
     if (reach->point < reach_.point)
       reached_at_ = std::min(reached_at_.load(), InstantOfInherited(reach->point));
@@ -188,8 +206,8 @@ void Recorder::NoteReach() {
 std::string Recorder::BlameLaggard() const {
   if (reach_.laggard.empty()) return "the record of its base is damaged or missing";
   return fmt::format(
-      "the backup of {} is behind. See that it runs, or remove its folder if it is "
-      "not wanted",
+      "the backup of {} is behind, or has lost files. See that it runs, or remove its folder if it "
+      "is not wanted",
       reach_.laggard);
 }
 

@@ -25,7 +25,8 @@ class Recorder {
   // That point's age. If it is from before the start, the age may be greater. Thread-safe.
   Duration lag() const { return Now() - reached_at_.load(); }
   Ages& ages() { return ages_; }
-  // Of the stop's point.
+  // Of the stop's point. The first is thread-safe.
+  bool has_taken_last() const { return last_ != kEndOfTime; }
   bool has_saved_last() const { return whole_until_ >= last_; }
   bool can_restore_last() const { return reach_.point >= last_; }
   // Says which share keeps the saved points from being restored, and what to do.
@@ -38,6 +39,7 @@ class Recorder {
   absl::Status CopyBase(BaseRecord base);
   absl::Status SaveProgress(const Point& point);
   absl::Status NoteWhole();
+  absl::StatusOr<bool> HasLostFiles();
   void NoteReach();
   absl::StatusOr<bool> OtherSharesRun() const;
   absl::Status AdvanceTo(const Point& point);
@@ -57,10 +59,11 @@ class Recorder {
   ShareRecord record_;
   std::unique_ptr<BaseCopy> base_;
   UnixMs whole_until_;  // Of this share alone.
-  UnixMs last_ = kEndOfTime;
+  std::atomic<UnixMs> last_ = kEndOfTime;
   Catalog::Reach reach_;
   std::atomic<Instant> reached_at_;
   Instant next_warning_;
+  Instant next_listing_;
   Ages ages_;
 };
 
