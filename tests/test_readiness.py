@@ -1,12 +1,16 @@
 """/healthz and /readyz, and a load balancer that asks them."""
 
 import contextlib
+import csv
 import http.client
 import os
+import select
 import signal
 import socket
 import subprocess
 from pathlib import Path
+
+import pytest
 
 from patience import Patient
 from test_fencing import ask, connect, frozen
@@ -58,37 +62,67 @@ def test_a_node_takes_writes_from_its_first_connection(new_cluster):
             assert ask(client, b"SET", b"trip", b"requested") == "+OK"
 
 
-def test_haproxy_leaves_out_a_node_that_cannot_serve(cluster, tmp_path):
-    port = cluster.base_port + 50
-    text = EXAMPLE.read_text().replace("127.0.0.1:6379", f"127.0.0.1:{port}")
-    for number, node in enumerate(cluster.nodes("compute"), 1):
+@contextlib.contextmanager
+def haproxy(cluster, folder, addresses):
+    """Runs the example. Yields a function that gives one column of the servers' statistics."""
+    text = EXAMPLE.read_text().replace("127.0.0.1:6379", f"127.0.0.1:{cluster.base_port + 50}")
+    for number, (node, address) in enumerate(zip(cluster.nodes("compute"), addresses), 1):
         text = text.replace(f"10.0.2.{number}:6379 port 7401",
-                            f"{node['resp']} port {node['metrics'].split(':')[1]}")
+                            f"{address} port {node['metrics'].split(':')[1]}")
     assert "10.0." not in text
-    (tmp_path / "haproxy.cfg").write_text("global\n    stats socket unix@stats\n" + text)
+    (folder / "haproxy.cfg").write_text("global\n    stats socket unix@stats\n" + text)
 
-    def states():
+    def column(name):
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as stats:
-            stats.connect(f"/proc/{haproxy.pid}/cwd/stats")
+            stats.connect(f"/proc/{process.pid}/cwd/stats")
             stats.sendall(b"show stat\n")
-            rows = [line.split(",") for line in stats.makefile() if ",compute-" in line]
-            return [row[17] for row in rows]
+            return [row[name] for row in csv.DictReader(stats.makefile())
+                    if row["svname"].startswith("compute-")]
 
+    with subprocess.Popen(["haproxy", "-db", "-n", "100", "-f", "haproxy.cfg"],
+                          cwd=folder) as process:
+        try:
+            wait_until(lambda: column("status") == ["UP", "UP"])
+            yield column
+        finally:
+            process.terminate()
+
+
+def test_haproxy_leaves_out_a_node_that_cannot_serve(cluster, tmp_path):
     def served_by():
-        with Patient("127.0.0.1", port, socket_timeout=60) as client:
+        with Patient("127.0.0.1", cluster.base_port + 50, socket_timeout=60) as client:
             assert client.set("trip", "requested")
             return client.info("server")["node_name"]
 
-    with subprocess.Popen(["haproxy", "-db", "-n", "100", "-f", "haproxy.cfg"],
-                          cwd=tmp_path) as haproxy:
-        try:
-            wait_until(lambda: states() == ["UP", "UP"])
-            with frozen(cluster, "compute-0"):
-                wait_until(lambda: states() == ["DOWN", "UP"])
-                assert {served_by() for _ in range(4)} == {"compute-1"}
-            wait_until(lambda: states() == ["UP", "UP"] and served_by() == "compute-0")
-            with frozen(cluster, "memory-1"), frozen(cluster, "memory-2"):
-                wait_until(lambda: states() == ["DOWN", "DOWN"])
-                assert cluster.redis().ping()
-        finally:
-            haproxy.terminate()
+    with haproxy(cluster, tmp_path, [node["resp"] for node in cluster.nodes("compute")]) as column:
+        with frozen(cluster, "compute-0"):
+            wait_until(lambda: column("status") == ["DOWN", "UP"])
+            assert {served_by() for _ in range(4)} == {"compute-1"}
+        wait_until(lambda: column("status") == ["UP", "UP"] and served_by() == "compute-0")
+        with frozen(cluster, "memory-1"), frozen(cluster, "memory-2"):
+            wait_until(lambda: column("status") == ["DOWN", "DOWN"])
+            assert cluster.redis().ping()
+
+
+@pytest.mark.long_lease
+def test_haproxy_passes_no_abandoned_write_to_another_node(cluster, tmp_path):
+    def abandons_one():
+        with socket.create_connection(("127.0.0.1", cluster.base_port + 50)) as client:
+            client.sendall(b"SET trip old\r\n")
+            wait_until(lambda: "1" in column("scur"))
+        # It counts only if it was still waiting for the silent node when the client left.
+        in_time = column("scur")[1] == "0" and not select.select([healthy], [], [], 0)[0]
+        if not in_time:
+            healthy.accept()[0].close()
+            wait_until(lambda: column("scur") == ["0", "0"])
+        return in_time
+
+    # With its queue full, the first answers no further connection.
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as silent, \
+            socket.create_connection(silent.getsockname()), \
+            socket.create_server(("127.0.0.1", 0)) as healthy:
+        addresses = [f"127.0.0.1:{node.getsockname()[1]}" for node in (silent, healthy)]
+        with haproxy(cluster, tmp_path, addresses) as column:
+            wait_until(abandons_one)
+            wait_until(lambda: column("scur")[0] == "0")
+            assert not select.select([healthy], [], [], 1)[0]
