@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "client/callback_guard.h"
 #include "client/failing_store.h"
 #include "client/polled_client.h"
 #include "client/router.h"
@@ -58,49 +59,59 @@ class PolledClient final : public Client {
   }
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
-    store().Put(key, value, std::move(done));
+    store().Put(key, value, guard_.Wrap(std::move(done)));
   }
   void Erase(std::string_view key, WriteCallback done) override {
-    store().Erase(key, std::move(done));
+    store().Erase(key, guard_.Wrap(std::move(done)));
   }
   void Transact(std::span<const Operation> operations, TransactionCallback done) override {
-    store().Transact(operations, std::move(done));
+    store().Transact(operations, guard_.Wrap(std::move(done)));
   }
-  void Get(std::string_view key, GetCallback done) override { store().Get(key, std::move(done)); }
+  void Get(std::string_view key, GetCallback done) override {
+    store().Get(key, guard_.Wrap(std::move(done)));
+  }
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
-    store().MultiGet(keys, std::move(done));
+    store().MultiGet(keys, guard_.Wrap(std::move(done)));
   }
   void MultiGetInto(std::span<const std::string_view> keys, ValueSink* sink,
                     MultiGetCallback done) override {
+    done = guard_.Wrap(std::move(done), sink);
     store().MultiGetInto(keys, sink, std::move(done));
   }
   void Exists(std::span<const std::string_view> keys, MultiGetCallback done) override {
-    store().Exists(keys, std::move(done));
+    store().Exists(keys, guard_.Wrap(std::move(done)));
   }
   void Scan(const ScanQuery& query, ScanCallback done) override {
-    store().Scan(query, std::move(done));
+    ScanQuery guarded = query;
+    done = guard_.Wrap(std::move(done), guarded.sink);
+    store().Scan(guarded, std::move(done));
   }
   void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) override {
-    store().OpenSnapshot(query, std::move(done));
+    store().OpenSnapshot(query, guard_.Wrap(std::move(done)));
   }
   void CloseSnapshot(std::string_view id, CloseCallback done) override {
-    store().CloseSnapshot(id, std::move(done));
+    store().CloseSnapshot(id, guard_.Wrap(std::move(done)));
   }
   void OpenFeed(const FeedQuery& query, OpenCallback done) override {
-    store().OpenFeed(query, std::move(done));
+    store().OpenFeed(query, guard_.Wrap(std::move(done)));
   }
   void ReadFeed(const FeedRead& read, FeedCallback done) override {
-    store().ReadFeed(read, std::move(done));
+    store().ReadFeed(read, guard_.Wrap(std::move(done)));
   }
   void ActFor(uint64_t party) override { store().ActFor(party); }
 
   void Poll(std::chrono::nanoseconds timeout) override {
-    if (IsUsable()) return loop_->Turn(timeout);
-    if (failing_->idle()) std::this_thread::sleep_for(std::min(timeout, kPollLength));
-    failing_->RunCallbacks();
+    if (IsUsable()) {
+      loop_->Turn(timeout);
+    } else {
+      if (failing_->idle()) std::this_thread::sleep_for(std::min(timeout, kPollLength));
+      failing_->RunCallbacks();
+    }
+    guard_.Rethrow();
   }
   void Drain() override {
     while (!(IsUsable() ? router_->idle() : failing_->idle())) Poll(kPollLength);
+    guard_.Rethrow();
   }
 
  private:
@@ -117,6 +128,7 @@ class PolledClient final : public Client {
   Store& store() { return IsUsable() ? static_cast<Store&>(*router_) : *failing_; }
 
   const uint64_t fork_count_ = ForkCount();
+  client::CallbackGuard guard_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<client::Router> router_;
   std::optional<client::FailingStore> failing_;

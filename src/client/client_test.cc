@@ -57,6 +57,21 @@ TEST_F(ClientTest, DrainRunsEveryCallback) {
   EXPECT_EQ(count, 1000);
 }
 
+TEST_F(ClientTest, ACallbackThatThrowsHarmsNoOtherCall) {
+  const auto client = Client::Create({{address_}, kCluster, "right"});
+  int served_count = 0;
+  for (int i = 0; i < 100; ++i) {
+    client->Get(std::to_string(i), [&served_count, i](Status status, Value /*value*/) {
+      served_count += status.ok() ? 1 : 0;
+      if (i < 2) throw std::runtime_error("the program's own");
+    });
+  }
+  EXPECT_THROW(client->Drain(), std::runtime_error);
+  EXPECT_THROW(client->Drain(), std::runtime_error);
+  client->Drain();
+  EXPECT_EQ(served_count, 100);
+}
+
 std::string ValueOrError(Client& client, std::string_view key) {
   std::string outcome;
   client.Get(key, [&](Status status, Value value) { outcome = value.value_or(status.message); });
