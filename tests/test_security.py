@@ -275,6 +275,8 @@ def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file
     page = (Path(__file__).parents[1] / "docs/security.md").read_text()
     script = re.search(r"```sh\n(umask 077\nkey=.*?)```", page, re.DOTALL)[1] + """
         certify weir-ca node IP:127.0.0.1
+        openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:secp256k1 -noenc -subj /CN=odd \\
+            -keyout odd.key -out odd.crt
         openssl pkey -in node.key -aes128 -passout pass:word -out locked.key
         install -m 644 node.key open.key"""
     subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True, capture_output=True)
@@ -295,6 +297,7 @@ def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file
         assert "needs --secret-file" in refusal(secret="--lanes=1")
         assert "does not name 127.0.0.1" in refusal("compute-0.crt", "compute-0.key")
         assert "is not the key of" in refusal(key="operator.key")
+        assert "kind of key" in refusal("odd.crt", "odd.key")
         assert "is encrypted" in refusal(key="locked.key")
         assert "No such file" in refusal(key="missing.key")
         assert "chmod o-rw open.key" in refusal(key="open.key")

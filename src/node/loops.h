@@ -69,8 +69,8 @@ class Loops {
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
   std::vector<io::EventLoop*> network_loops_;
-  std::jthread rereader_ =
-      io::KeepRereading({credentials_.secret, credentials_.password}, credentials_.users);
+  std::jthread rereader_ = io::KeepRereading({credentials_.secret, credentials_.password},
+                                             credentials_.users, credentials_.tls);
 };
 
 // From another thread. When it returns, the lanes have been handed all that the listener accepted.

@@ -15,6 +15,7 @@
 #include "common/io/disk/flag_file.h"
 #include "common/io/loop/thread_pool.h"
 #include "common/io/security/refused_file.h"
+#include "common/io/security/tls_context.h"
 #include "common/io/security/users.h"
 
 namespace weir::io {
@@ -121,19 +122,21 @@ std::vector<std::string> Secret::accepted() const {
   return state_->texts;
 }
 
-std::jthread KeepRereading(std::vector<Secret> secrets, std::shared_ptr<Users> users) {
-  if (std::ranges::all_of(secrets, &Secret::empty) && !users) return {};
-  return std::jthread(
-      [secrets = std::move(secrets), users = std::move(users)](const std::stop_token& stop) {
-        NameThisThread("secrets");
-        std::mutex mutex;
-        std::unique_lock lock(mutex);
-        std::condition_variable_any pause;
-        while (!pause.wait_for(lock, stop, kRereadPeriod, [&] { return stop.stop_requested(); })) {
-          for (const Secret& secret : secrets) secret.Reread();
-          if (users) users->Reread();
-        }
-      });
+std::jthread KeepRereading(std::vector<Secret> secrets, std::shared_ptr<Users> users,
+                           std::shared_ptr<TlsContext> tls) {
+  if (std::ranges::all_of(secrets, &Secret::empty) && !users && !tls) return {};
+  return std::jthread([secrets = std::move(secrets), users = std::move(users),
+                       tls = std::move(tls)](const std::stop_token& stop) {
+    NameThisThread("secrets");
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any pause;
+    while (!pause.wait_for(lock, stop, kRereadPeriod, [&] { return stop.stop_requested(); })) {
+      for (const Secret& secret : secrets) secret.Reread();
+      if (users) users->Reread();
+      if (tls) tls->Current().IgnoreError();
+    }
+  });
 }
 
 }  // namespace weir::io

@@ -9,6 +9,7 @@
 
 namespace weir::io {
 
+class TlsContext;
 class Users;
 
 // The cluster's secret or a password. Its holder proves one text, but may accept others too, so
@@ -38,6 +39,7 @@ class Secret {
 };
 
 // A thread that rereads them twice a second.
-std::jthread KeepRereading(std::vector<Secret> secrets, std::shared_ptr<Users> users);
+std::jthread KeepRereading(std::vector<Secret> secrets, std::shared_ptr<Users> users,
+                           std::shared_ptr<TlsContext> tls);
 
 }  // namespace weir::io

@@ -177,6 +177,24 @@ absl::Status Show(SSL_CTX* context, PemFile& cert, PemFile& key) {
   return absl::OkStatus();
 }
 
+// Some keys are valid in a certificate, but TLS cannot sign with them.
+absl::Status TryHandshake(SSL_CTX* context, const PemFile& cert) {
+  const Owned<SSL> caller(SSL_new(context));
+  const Owned<SSL> server(SSL_new(context));
+  BIO* callers_end = nullptr;
+  BIO* servers_end = nullptr;
+  WEIR_CHECK(BIO_new_bio_pair(&callers_end, 0, &servers_end, kFileSizeMax) == 1);
+  SSL_set_bio(caller.get(), callers_end, callers_end);
+  SSL_set_bio(server.get(), servers_end, servers_end);
+  for (SSL* side : {caller.get(), server.get()}) SSL_set_verify(side, SSL_VERIFY_NONE, nullptr);
+  ERR_clear_error();
+  SSL_connect(caller.get());
+  // Its first answer has the signature.
+  if (SSL_get_error(server.get(), SSL_accept(server.get())) == SSL_ERROR_WANT_READ)
+    return absl::OkStatus();
+  return cert.Complain("has a kind of key that TLS cannot use; take RSA, Ed25519 or P-256");
+}
+
 // By OpenSSL's code.
 using Faults = std::map<int, std::string>;
 
@@ -238,6 +256,7 @@ absl::StatusOr<Owned<SSL_CTX>> Build(const TlsContext::Files& files, const std::
   WEIR_TRY(Trust(context.get(), ca));
   if (!certified) return context;
   WEIR_TRY(Show(context.get(), cert, key));
+  WEIR_TRY(TryHandshake(context.get(), cert));
   WEIR_TRY(CheckOwn(context.get(), old, cert, serves, node_host));
   return context;
 }
