@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import json
 import os
+import select
 import subprocess
 from unittest import mock
 
@@ -45,18 +46,19 @@ def cluster(tmp_path_factory):
 
 
 @contextlib.contextmanager
-def proxy_as(cluster, user):
+def proxy_as(cluster, user, ca=None):
     """It knows no rules itself, so only the owners stand in its way."""
     save(password := cluster.users.with_name(user), f"of-{user}")
     port = cluster.base_port + 50
     words = [WEIR, "proxy", f"--nodes={cluster.node('compute-0')['address']}", "--lanes=1",
              f"--cluster-id={cluster.status()['cluster_id']}", f"--resp=127.0.0.1:{port}",
              "--metrics=127.0.0.1:0", f"--user={user}", f"--password-file={password}",
-             f"--tls-ca-file={cluster.tls / 'ca.crt'}"]
+             f"--tls-ca-file={ca or cluster.tls / 'ca.crt'}"]
     with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as proxy:
         try:
             assert any("serves RESP" in line for line in proxy.stderr)
             with Patient("127.0.0.1", port, password=f"of-{user}") as client:
+                client.log = proxy.stderr
                 yield client
         finally:
             proxy.terminate()
@@ -147,6 +149,30 @@ def test_another_users_cursor_shows_no_key(cluster, way):
         assert client.scan(cursor, "rate:*") == (0, [])
         cursor, _ = cluster.patient().scan(0, "rate:*", 1)
         assert client.scan(cursor, "rate:*") == (0, [b"rate:9"])
+
+
+@pytest.mark.parametrize("way", ["compute-0", "owners"])
+def test_a_feed_cursor_beyond_the_users_keys_gives_no_page(cluster, way):
+    for key in ("trip:6", "trip:7"):
+        cluster.run("split", key)
+    cursor = cluster.patient().execute_command("FEED", "OPEN", "trip:6", "z")
+    assert cluster.patient().set("trip:6", "1") and cluster.patient().delete("trip:6")
+    with connect(cluster, way, "trips") as client:
+        assert is_denied(client, f"FEED READ {cursor.decode()} LIMIT 1")
+
+
+def test_a_long_mget_needs_no_right_to_the_keys_between(cluster):
+    with proxy_as(cluster, "trips") as client:
+        assert client.mget(["rate:1", *(f"trip:x{n}" for n in range(4096))])[0] == b"1"
+
+
+def test_a_proxy_without_a_certificate_reports_a_broken_ca_file(cluster, tmp_path):
+    save(ca := tmp_path / "ca.crt", (cluster.tls / "ca.crt").read_text())
+    with proxy_as(cluster, "trips", ca) as client:
+        assert client.get("trip:1")
+        save(ca, "broken")
+        assert select.select([client.log], [], [], 60)[0]
+        assert any("keeping the old TLS files" in line for line in client.log)
 
 
 def test_a_writer_does_not_read_back_its_pipelined_write(cluster):

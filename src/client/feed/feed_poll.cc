@@ -28,16 +28,17 @@ void FeedPoll::Ask(const std::string& key) {
   ++unanswered_count_;
   reads_.Ask(key, wire::PollFeed{.interval = interval_, .purpose = purpose_},
              lifetime_.Guard([this](const auto& result, Link* /*link*/) {
-               Note(result.reply);
+               Note(result);
                failed_ = failed_ || !result.ok();
                if (--unanswered_count_ > 0) return;
                edges_ == 0 || failed_ ? on_done_() : WalkFrom(LeadingKey(interval_, false));
              }));
 }
 
-void FeedPoll::Note(const wire::PollFeed::Reply& reply) {
-  edges_ ^= reply.edges;
-  for (const auto& [stream, commit, mark] : reply.heads) {
+void FeedPoll::Note(const rpc::Result<wire::PollFeed::Reply>& result) {
+  if (result.code == rpc::Code::kDenied) denial_ = result.detail;
+  edges_ ^= result.reply.edges;
+  for (const auto& [stream, commit, mark] : result.reply.heads) {
     wire::FeedPlace& head = heads_[stream];
     if (commit >= head.position) head = {.stream = stream, .position = commit, .mark = mark};
   }
@@ -50,7 +51,7 @@ void FeedPoll::WalkFrom(std::string key) {
   }
   reads_.Ask(key, wire::PollFeed{.interval = interval_, .purpose = purpose_, .wants_routes = true},
              lifetime_.Guard([this, key](const auto& result, Link* /*link*/) {
-               Note(result.reply);
+               Note(result);
                for (const Route& route : result.reply.routes) {
                  const Bounds& bounds = route.range.bounds;
                  const std::string& start = bounds.Contains(key) ? key : bounds.start;

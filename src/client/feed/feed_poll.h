@@ -29,15 +29,18 @@ class FeedPoll {
   void Start(Purpose purpose);
   FeedHeads& heads() { return heads_; }
   const FeedHeads& heads() const { return heads_; }
+  // If an owner has found that the user may not read the whole interval.
+  const std::optional<std::string>& denial() const { return denial_; }
 
  private:
   void Ask(const std::string& key);
-  void Note(const wire::PollFeed::Reply& reply);
+  void Note(const rpc::Result<wire::PollFeed::Reply>& result);
   void WalkFrom(std::string key);
 
   Reads& reads_;
   const Bounds interval_;
   FeedHeads heads_;
+  std::optional<std::string> denial_;
   Task on_done_;
   Purpose purpose_ = Purpose::kLook;
   bool failed_ = false;

@@ -89,6 +89,7 @@ void FeedReading::ForgetDoubtfulHeads() {
 }
 
 void FeedReading::BeginRound() {
+  if (const auto& denial = poll_.denial()) return Fail(ToStatus(rpc::Code::kDenied, *denial));
   if (!until_) ForgetDoubtfulHeads();
   part_count_ = cursor_.parts.size();
   turn_count_ = served_count_ = taken_count_ = 0;

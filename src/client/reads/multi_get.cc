@@ -47,7 +47,15 @@ MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, bool pr
                                     .watch = keys_.size() <= kUnansweredMin});
 }
 
-void MultiGet::OnSnapshot(Status status) { status.ok() ? AskMore() : End(status); }
+void MultiGet::OnSnapshot(Status status) {
+  if (status.ok()) return AskMore();
+  if (status.code != Status::Code::kDenied || !sorted_keys_.empty()) return End(status);
+  // The user needs no right to the ranges between its keys.
+  sorted_keys_ = keys_;
+  std::ranges::sort(sorted_keys_);
+  snapshot_->scope().keys = sorted_keys_;
+  snapshot_->Take();
+}
 
 void MultiGet::AskMore() {
   const size_t answered_count = sunk_count_ + ready_count_;
