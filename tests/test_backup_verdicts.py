@@ -180,7 +180,9 @@ def test_a_share_announces_its_last_point_and_the_others_wait(shared_cluster, tm
         return False
 
     (tmp_path / "points").mkdir()
-    with open(tmp_path / "points/lock", "w+") as lock, high.running(may_lag=True):
+    with open(tmp_path / "points/lock", "w+") as lock, contextlib.ExitStack() as stack:
+        high.start()
+        stack.callback(high.kill)
         with low.running():
             low.next_point()
             fcntl.lockf(lock, fcntl.LOCK_SH)

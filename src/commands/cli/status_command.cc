@@ -88,7 +88,8 @@ absl::Status Watch(control::StatusReader& reader, const StatusFlags& flags) {
     if (!status.ok()) {
       std::string remedy = control::RemedyOf(status.status());
       if (remedy.empty()) remedy = "start etcd and the nodes, or check --etcd-endpoints";
-      status = ClusterStatus{.problems = {{control::CauseOf(status.status()), remedy}}};
+      const std::string cause = control::CauseOf(status.status());
+      status.emplace().problems = {{cause, remedy}};
     }
     if (!Print(Frame(*status, flags))) return absl::OkStatus();
     reader.Pause(next - Now());
