@@ -11,7 +11,9 @@ whose input ends with a line, leaves nothing unread, and is no multiple of a pac
 
 **Not chosen.** A bound in time would let the rest of a backlog land on any link that is slow enough.
 
-**What remains.** A client whose commands each fill their packets exactly, and that never pauses, still looks like a backlog.
+**What remains.** A client whose commands each fill their packets exactly, and that never pauses, still looks like a backlog, and is refused for up to 16 MiB.
+The node cannot tell them apart: a backlog of those commands on a slow link gives it the same bytes, in the same packets, at the same times. Any rule that served the first sooner would let old writes of the second land.
+A test that is expected to fail shows it. The client can pause for 250 ms, or connect anew.
 
 **Cost.** None was measured. It is still an inference: a relay that trickles old input out in whole commands passes for a client that has caught up, as it already did with small commands.
 

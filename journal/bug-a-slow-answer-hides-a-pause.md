@@ -19,6 +19,7 @@ Scans and range deletes count for all keys of the lane, and so does a take-over.
 To hold every request would be simpler, but would add a round trip to all reads.
 
 **Cost.** One more round trip for a Redis write whose group was used, or whose lane served a scan, since the last reading, which is up to 22 ms old. Likewise for a request that meets such a write under way. Clusters with only C++ clients hold nothing.
+For the ledger through the Redis port at 30,000 writes a second, the median write went from 3.5 to 3.8 ms, and the nodes used a fifth more CPU. At 2,000 no cost showed. Those are single runs on a shared machine.
 A proxy that loses all its witnesses at once is fenced some 50 ms later, however soon it finds others.
 
 **What remains.** Two memory nodes that are paused with the compute node hide the pause until a third answers. A stop of the clock for under 60 ms goes unnoticed, and delays a fence by as much. Compute nodes of 0.3 have no gate.

@@ -10,8 +10,12 @@ The `DEL`s got it in 12 of 45 and 61 of 64 tries. The program from before that f
 **Mended in part.** A profile showed about 10 ms a command in four passes over its steps, and 7 ms in growing their list. There are now two passes, and the list is sized at once.
 A command of 16,384 keys or more is planned in one turn and begun in another, and the lane's timers run between any two such steps. `src/proxy/resp/long_commands_test.cc` checks that.
 
-**Why it is open.** The tester's script still fails: 41 of 250 small writes were refused, against 83 of 368 before. But the load average was 170 or more on 32 cores, and its control failed too, with 2 of 612.
-On a less crowded machine, six runs refused 8, 4, 0, 0, 0 and 2, and five without the change 8, 4, 6, 6 and 2. Each step, and the reply, is still one piece of work. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
+A developer (a model) then took such a command's keys out of its connection's hash table. It is now ordered by the interval from its least key to its greatest, so that connection's commands for keys in between wait for it.
+`src/proxy/resp/connection/window_test.cc` checks that. Beside three such `DEL`s, the six longest waits of a `PING` fell from 22 to 40 ms to 11 to 18. Beside `EXISTS` they fell from 26 to 37 ms to 20 to 28.
+`MSET` did not change, and `MSETNX` rose from 11 to 18 ms to 18 to 26, in one run on a crowded machine.
+
+**Why it is open.** With the lane on one core beside three busy programs, 4 of 36 `DEL`s were still refused, against 31 of 36 before. The rest of the time is spread evenly over a dozen passes, and the plan, the start and the reply are each one piece of work.
+A whole fix would move them to a worker thread, which needs a `Store` that takes steps ready encoded. That was not built. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
 
 **Test.** `tests/test_open_long_turns.py`, expected to fail.
 

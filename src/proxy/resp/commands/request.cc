@@ -31,13 +31,14 @@ void Request::Prepare() {
   bool reports_value = false;
   const bool writes = plan.writes();
   // Each pass over very many steps takes milliseconds, so there are only two.
-  key_hashes.reserve(plan.steps.size());
+  const bool lists_keys = !is_long();
+  if (lists_keys) key_hashes.reserve(plan.steps.size());
   for (const Operation& step : plan.steps) {
     size += step.key.size() + step.value.size() + step.expected.size();
     value_count += step.kind == Operation::Kind::kRead || step.report == Operation::Report::kValue;
     presence_count += step.report == Operation::Report::kPresence;
     reports_value |= step.report == Operation::Report::kValue;
-    key_hashes.push_back(Hash(step.key));
+    if (lists_keys) key_hashes.push_back(Hash(step.key));
   }
   char* room = bytes.Extend(size);
   const Operation& first = plan.steps.front();

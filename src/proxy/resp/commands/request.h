@@ -17,11 +17,16 @@ struct Request {
   // The store's method that carries out the plan.
   enum class Kind : uint8_t { kGet, kMultiGet, kExists, kScan, kPut, kTransact, kEraseRange };
 
+  // One with so many keys must not cost its node its lease. It is planned in one turn and begun in
+  // another, and its keys are not listed one by one.
+  static constexpr size_t kLongCount = 16 * kKiB;
+
   // Makes the plan independent of the input that it points into, and describes it.
   void Prepare();
   bool Recycle();
 
   bool is_write() const { return !plan.empty() && kind >= Kind::kPut; }
+  bool is_long() const { return plan.steps.size() >= kLongCount; }
   size_t held_size() const {
     return plan.held_size() + reply.capacity() + bytes.capacity() +
            key_hashes.size() * sizeof(uint64_t);
@@ -40,7 +45,7 @@ struct Request {
   // Set by Prepare().
   Kind kind = Kind::kGet;
   Buffer bytes;
-  absl::InlinedVector<uint64_t, 1> key_hashes;
+  absl::InlinedVector<uint64_t, 1> key_hashes;  // Unless it is long.
   std::string_view least_key;
   std::string_view greatest_key;
   size_t value_count = 0;  // How many values the store will return; 1 for a scan.

@@ -63,11 +63,6 @@ Counter stalled_total("weir_resp_stalled_total",
 Counter evicted_total("weir_resp_evicted_total",
                       "RESP connections closed because they held the most of a full lane.");
 
-// A command with so many keys is planned in one turn, and begun in another.
-constexpr size_t kLongCount = 16 * kKiB;
-
-bool IsLong(const Request& request) { return request.plan.steps.size() >= kLongCount; }
-
 const Allowance& AllowanceOf(const Session& session) {
   return session.authenticated ? kAuthenticated : kStranger;
 }
@@ -161,16 +156,16 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     if (!HasRoom() || IsCutOff()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
     if (!next_) {
-      if (parser_.word_count_so_far() >= kLongCount && !visit.HasTimeForLongStep())
+      if (parser_.word_count_so_far() >= Request::kLongCount && !visit.HasTimeForLongStep())
         return Wait::kTurn;
       const size_t size_before = input.size();
       if (!Parse(input)) break;
       const size_t size = size_before - input.size();
       next_ ? visit.CountCommand(size) : visit.CountRefusal(size);
       if (!next_) continue;
-      if (IsLong(*next_)) visit.CountLongStep();
+      if (next_->is_long()) visit.CountLongStep();
     }
-    const bool is_long = IsLong(*next_);
+    const bool is_long = next_->is_long();
     if (is_long && !visit.HasTimeForLongStep()) return Wait::kTurn;
     if (next_->is_write()) {
       const InputFence::Verdict verdict = fence_.Judge(next_start_);

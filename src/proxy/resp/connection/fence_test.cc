@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "proxy/resp/test_rig.h"
 
@@ -114,6 +115,20 @@ TEST_F(Fence, ASteadyWriterOfLargeValuesIsServedAgain) {
       EXPECT_TRUE(rig_.store.data.contains("large"));
     }
   }
+}
+
+TEST_F(Fence, OpenBugAWriterWhoseCommandsFillTheirPacketsIsServedAgain) {
+  Partition();
+  const std::string_view command = "SET k new\r\n";
+  peer_->inflow.packet_size_max = command.size();
+  for (int count = 0; count < 100; ++count) {
+    peer_->unsent.Append(command);
+    ++peer_->inflow.packet_count;
+    peer_->inflow.packet_bytes += command.size();
+    peer_->Exchange();
+    Run(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig_.store.data["k"], "new"), "first");
 }
 
 TEST_F(Fence, AClientThatTheWindowHoldsBackHasNotPaused) {

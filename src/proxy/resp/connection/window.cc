@@ -27,8 +27,13 @@ bool Overlaps(const Bounds& bounds, const PendingReply& pending_reply) {
 PendingReply& Window::Push(std::unique_ptr<PendingReply> pending_reply) {
   pending_reply->number = end_number_++;
   if (pending_reply->is_scan()) {
-    FollowOverlaps(*pending_reply);
+    FollowOverlaps(*pending_reply, pending_reply->request->plan.scan->bounds);
     scans_.push_back(pending_reply.get());
+  } else if (pending_reply->request && pending_reply->request->is_long()) {
+    Bounds keys{std::string(pending_reply->least_key()),
+                std::string(pending_reply->greatest_key()) + '\0'};
+    FollowOverlaps(*pending_reply, keys);
+    long_ones_.emplace_back(pending_reply.get(), std::move(keys));
   } else if (pending_reply->request) {
     FollowKeys(*pending_reply);
   }
@@ -40,6 +45,8 @@ std::unique_ptr<PendingReply> Window::Pop() {
   pending_replies_.pop_front();
   ++front_number_;
   if (pending_reply->is_scan()) scans_.erase(scans_.begin());
+  if (!long_ones_.empty() && long_ones_.front().first == pending_reply.get())
+    long_ones_.erase(long_ones_.begin());
   if (pending_replies_.empty() && latest_by_key_hash_.capacity() > kKeptKeyCount) {
     decltype(latest_by_key_hash_)().swap(latest_by_key_hash_);
   }
@@ -78,12 +85,15 @@ void Window::FollowKeys(PendingReply& pending_reply) {
       predecessors.push_back(scan->number);
     }
   }
+  for (const auto& [earlier, keys] : long_ones_) {
+    if (!earlier->settled() && Overlaps(keys, pending_reply)) predecessors.push_back(earlier->number);
+  }
 }
 
-void Window::FollowOverlaps(PendingReply& scan) {
+void Window::FollowOverlaps(PendingReply& later, const Bounds& keys) {
   for (const auto& earlier : pending_replies_) {
-    if (!earlier->settled() && Overlaps(scan.request->plan.scan->bounds, *earlier)) {
-      scan.predecessors.push_back(earlier->number);
+    if (!earlier->settled() && Overlaps(keys, *earlier)) {
+      later.predecessors.push_back(earlier->number);
     }
   }
 }

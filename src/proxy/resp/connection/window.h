@@ -14,7 +14,7 @@ namespace weir::resp {
 class Window {
  public:
   // Numbers the pending reply and lists its predecessors: for each of its keys the latest pending
-  // reply that names it, and every pending reply that overlaps it where either is a scan. A false
+  // reply that names it, and every pending reply that overlaps it where either is a scan or long. A false
   // match, between hashes or with the gaps among a request's keys, only costs a wait.
   PendingReply& Push(std::unique_ptr<PendingReply> pending_reply);
   std::unique_ptr<PendingReply> Pop();
@@ -47,7 +47,7 @@ class Window {
 
  private:
   void FollowKeys(PendingReply& pending_reply);
-  void FollowOverlaps(PendingReply& scan);
+  void FollowOverlaps(PendingReply& later, const Bounds& keys);
   void Sweep();
 
   std::deque<std::unique_ptr<PendingReply>> pending_replies_;
@@ -58,6 +58,7 @@ class Window {
   absl::flat_hash_map<uint64_t, PendingReply::Number> latest_by_key_hash_;
   size_t sweep_size_ = 0;
   std::vector<const PendingReply*> scans_;
+  std::vector<std::pair<const PendingReply*, Bounds>> long_ones_;  // With the span of their keys.
 };
 
 }  // namespace weir::resp
