@@ -12,16 +12,19 @@ It was then held that only a clock can order the two. But they need no order.
 
 **Fix.** A developer (a model) gave the cluster a **lineage**: the set of its recoveries, each with a random draw. It is in etcd's record, in every node's memory and on the memory nodes' disks. A recovery waits until its nodes have saved it.
 A node joins only if its lineage includes etcd's, or the reverse. Otherwise it refuses before it opens its copies, and names the [three ways out](../docs/failures.md#rival-histories). A running node stops.
+A memory node that was only cut off could be called before it reaches etcd, so a recovery removes the addresses of the silent ones until they register again. Without that, the test read the rival's value.
+With only that, the range stayed closed in 6 of 8 runs: dials from before the recovery got through once the cut healed. So a compute node also drops its connections to a node without an address.
 
 An earlier design gave each range a lineage. That would have changed five formats, and every rule that compares epochs. A node that is kept out as a whole needs none of that.
 
 **Cost.** Two histories are rivals even if their recoveries reopened other keys, or nothing in the end. The operator must then merge them. Each node has one more thread, which asks etcd three times in about 5 s.
-A recovery needs its memory nodes to reach etcd. Epochs of reopened ranges have 16 digits, as the clock still orders merged histories.
+A recovery needs its memory nodes to reach etcd, and one that missed it needs etcd to return. Epochs of reopened ranges have 16 digits, as the clock still orders merged histories.
 
 **What stays open** (read, not run).
 
 - Recoveries from before level 2, or by an older program, have no record. The clock orders those.
-- The check is at etcd, not between nodes. A rival node that never stopped, and was cut off all the while, may reach other nodes before it reaches etcd. If they know each other's addresses, epochs decide as before. The handshake would have to carry the lineage.
+- The check is at etcd, not between nodes. A rival compute node that never stopped, and was cut off all the while, may call other nodes before it reaches etcd. Epochs may then decide as before.
+  So they may if a restored etcd still showed a rival memory node's lease at the recovery. The handshake would have to carry the lineage.
 - A node that takes a copy while it has never reached etcd since a recovery lacks that recovery.
 
 **Tests.** `tests/test_rival_histories.py`, `LineageTest`, `APlanLeapsAboveTheLineage` and `TheLineageOutlastsDamageToOneCopyAndIsNotGuessed`.

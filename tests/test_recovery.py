@@ -166,6 +166,17 @@ def test_given_up_nodes_stop_serving_although_they_are_cut_off(tmp_path):
     in_own_process(with_half_the_memory_nodes_cut_off, tmp_path)
 
 
+def test_an_owner_that_hears_only_half_the_memory_nodes_needs_etcd(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    for name in ("compute-1", "memory-2", "memory-3", "etcd-0"):
+        cluster.kill(name)
+    wait_until(lambda: read(cluster.redis(0)) is None)
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    cluster.start("etcd-0")
+    assert cluster.patient().get("z") == b"old"
+
+
 def test_of_two_recoveries_at_once_only_one_acts(new_cluster):
     cluster = new_cluster
     start_with_a_spare(cluster)

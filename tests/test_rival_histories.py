@@ -2,17 +2,30 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 from unittest import mock
 
+from admin import call_etcd
+from conftest import managed_cluster
 from interrupted_recovery import FIRST_SET, SECOND_SET, lose_the_first_set
+from journal_folders import freeze
+from network import CLIENTS, Network
 from preload import preload
+from test_promises import in_own_process
 from waiting import wait_until
 
 
 def reopen(cluster):
     wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
                                                  check=False).stdout)
+
+
+def reopen_and_write(cluster, clock_shift, tmp_path):
+    with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT=str(clock_shift)):
+        preload("skewed_clock", tmp_path)
+        reopen(cluster)
+    cluster.patient().set("z", "new")
 
 
 def recover_around_a_wiped_etcd(cluster, clock_shift, tmp_path):
@@ -33,10 +46,7 @@ def recover_around_a_wiped_etcd(cluster, clock_shift, tmp_path):
         if name in FIRST_SET[1:]:
             shutil.rmtree(cluster.node(name)["data_dir"])
         cluster.start(name)
-    with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT=str(clock_shift)):
-        preload("skewed_clock", tmp_path)
-        reopen(cluster)
-    cluster.patient().set("z", "new")
+    reopen_and_write(cluster, clock_shift, tmp_path)
 
 
 def refusal_of(cluster, name):
@@ -72,3 +82,43 @@ def test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next(new_clust
     assert not word.exists()
     cluster.wait_healthy()
     assert cluster.patient().get("z") == b"new"
+
+
+def with_rivals_that_never_stop(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        lose_the_first_set(cluster)
+        etcd_dir = cluster.node("etcd-0")["data_dir"]
+        cluster.kill("etcd-0")
+        shutil.copytree(etcd_dir, folder / "backup")
+        cluster.start("etcd-0")
+        reopen(cluster)
+        cluster.patient().set("z", "given up")
+        rivals = [cluster.node(name) for name in SECOND_SET]
+        network.cut(rivals, [CLIENTS, *(node for node in cluster.nodes() if node not in rivals)])
+        for name in ("compute-0", "etcd-0"):
+            cluster.kill(name)
+        for name in ("etcd-0", *FIRST_SET[1:]):
+            shutil.rmtree(cluster.node(name)["data_dir"])
+        shutil.copytree(folder / "backup", etcd_dir)
+        for name in ("etcd-0", *FIRST_SET, "compute-0"):
+            cluster.start(name)
+        wait_until(lambda: len(call_etcd(cluster, "range", "live")["kvs"]) <= 4)
+        reopen_and_write(cluster, -3600, folder)
+
+        for name in SECOND_SET:
+            freeze(cluster, name)
+        network.heal()
+        network.cut(rivals, cluster.nodes("etcd"))
+        for name in SECOND_SET:
+            cluster.kill(name, signal.SIGCONT)
+        looks = cluster.metrics("compute-0")["weir_planner_looks_total"] + 15
+        wait_until(lambda: cluster.metrics("compute-0")["weir_planner_looks_total"] >= looks)
+        assert cluster.patient().get("z") == b"new"
+        network.heal()
+        wait_until(lambda: not any(map(cluster.running, SECOND_SET)))
+        assert cluster.patient().get("z") == b"new"
+
+
+def test_rivals_that_were_only_cut_off_are_not_called_and_stop_at_etcd(tmp_path):
+    in_own_process(with_rivals_that_never_stop, tmp_path)

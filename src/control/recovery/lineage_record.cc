@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/clock.h"
 #include "control/etcd/registry.h"
+#include "control/view/closure.h"
 
 namespace weir::control {
 namespace {
@@ -10,6 +11,24 @@ namespace {
 constexpr Duration kSavePatience = 30s;
 constexpr Duration kPollPause = 10ms;
 constexpr Duration kLookPause = 500ms;
+
+// A node finds that it is a rival only at etcd, so nobody must call it until it has registered
+// again.
+absl::Status ForgetAddressesOfAbsentNodes(Console& console) {
+  for (const std::string& name : SilentMemoryNodes(console.state(), console.survey())) {
+    const absl::StatusOr<Etcd::Entry> stored = console.etcd().Get(MemberKey(name));
+    WEIR_TRY(stored.status());
+    if (!stored->value) continue;
+    ClusterState latest;
+    WEIR_TRY(latest.Apply(stored->key, stored->value, 0));
+    latest.members.at(name).address.clear();
+    // Not if it has a lease.
+    const Etcd::Entry unchanged[] = {*stored, {LiveKey(name)}};
+    const Etcd::Entry change{stored->key, ToValue(latest.members.at(name))};
+    WEIR_TRY(console.etcd().Commit(unchanged, {&change, 1}).status());
+  }
+  return absl::OkStatus();
+}
 
 absl::Status AwaitSave(Console& console, const std::string& node, const RecoveryId& recovery) {
   for (const Instant end = Now() + kSavePatience; Now() < end; console.Pause(kPollPause)) {
@@ -41,6 +60,7 @@ absl::Status RecordInLineage(Console& console, std::span<const Reopening> plan) 
     return absl::OkStatus();
   };
   WEIR_TRY(ChangeRecord(console.etcd(), add).status());
+  WEIR_TRY(ForgetAddressesOfAbsentNodes(console));
   std::set<std::string> nodes;
   for (const Reopening& reopening : plan) {
     for (const std::string& node : reopening.take->range.replicas) {

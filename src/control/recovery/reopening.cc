@@ -248,6 +248,9 @@ absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Clo
     take.sole_copy = std::ranges::all_of(CopiesOf(part.keys, look.survey), [&](const auto& copy) {
       return copy.summary == part.latest->summary || quorum::IsBeingFounded(*copy.summary);
     });
+    // Otherwise it would fill no peer.
+    const wire::ReplicaSummary& source = *part.latest->summary;
+    if (source.credence.outvoted && source.damage.empty()) take.sole_copy = true;
   }
   for (const auto& [node, inventory] : look.survey.inventories) {
     if (inventory.reply) take.surveyed.push_back(node);

@@ -116,9 +116,12 @@ TEST_F(ReopeningTest, ACopyThatDifferedIsTakenOnlyOnTheOperatorsWord) {
   EXPECT_EQ(plan(true).disputed, R"(from "b" to "c")");
   copy.credence.outvoted = true;
   EXPECT_THAT(plan(false).take.status().message(), testing::HasSubstr("from the start to the end"));
+  copy.logged_end = 1;
+  survey.inventories["m1"].reply->replicas.push_back({state.routes[1]});
+  EXPECT_TRUE(plan(true).take.value().sole_copy);
   // Of two that are equally late, the undisputed one is taken.
   copy.credence.outvoted = false;
-  survey.inventories["m1"].reply->replicas.push_back({state.routes[1]});
+  copy.logged_end = 0;
   EXPECT_EQ(plan(false).take.value().donor, "m1");
 }
 

@@ -84,6 +84,24 @@ TEST_F(Scenario, AnOwnerWithAQuorumStopsOnceItHearsOfARecovery) {
   }
 }
 
+TEST_F(Scenario, AnOutvotedCopyCanBeReopenedOnceItsPeersAreGivenUp) {
+  Scene scene(5);
+  scene.Put("x", "kept");
+  scene.Pass(1s);
+  for (const size_t index : {0, 1}) scene.memory(index).Kill();
+  scene.memory(2).service()->Find(1)->Judge({"w", "y"}, wire::JudgeRows::Finding::kOutvoted);
+  const wire::Take order{.range = {9, {}, {"memory-2", "memory-3", "memory-4"}, kEpochLeap},
+                         .epoch = kEpochLeap,
+                         .found = true,
+                         .accept_loss = true,
+                         .donor = "memory-2",
+                         .ancestor = 1,
+                         .sole_copy = true};
+  ASSERT_TRUE(scene.Call(order));
+  scene.Pass(30s);
+  EXPECT_EQ(scene.Get("x"), "kept");
+}
+
 TEST_F(Scenario, ALaneDoesNotFallBackOnTheRangeThatItsRecoveryReplaced) {
   Scene scene(6);
   const Route reopened = GiveUpAllVoters(scene);
