@@ -14,8 +14,8 @@ namespace weir::resp {
 class Window {
  public:
   // Numbers the pending reply and lists its predecessors: for each of its keys the latest pending
-  // reply that names it, and every pending reply that overlaps it where either is a scan or long. A false
-  // match, between hashes or with the gaps among a request's keys, only costs a wait.
+  // reply that names it, and every pending reply that overlaps it where either is a scan or long. A
+  // false match, between hashes or with the gaps among a request's keys, only costs a wait.
   PendingReply& Push(std::unique_ptr<PendingReply> pending_reply);
   std::unique_ptr<PendingReply> Pop();
 
