@@ -11,7 +11,9 @@ namespace weir::owner {
 namespace {
 
 // Once a learner is added, commits may have to wait for it. It may trail them by this much.
-constexpr Duration kLapTimeMax = 5ms;
+constexpr Duration kLapTimeWanted = 5ms;
+// And by 1 ms more for each so many that it has tried, as a slower disk or link trails for good.
+constexpr int kLapPatience = 50;
 // The planner asks every few seconds, for as long as there is something to free.
 constexpr Duration kEvictionPatience = 10s;
 constexpr Duration kDisputeQuestionPause = 100ms;
@@ -63,6 +65,7 @@ void Reconfigurer::Shrink() {
 
 void Reconfigurer::Grow(const std::string& node) {
   log_.SetLearner(node);
+  if (!log_.learner()->streaming()) first_lap_began_.reset();
   std::vector<std::string> more = log_.range().replicas;
   const std::vector<std::string> unwanted = Unwanted();
   const bool swapping = more.size() + 1 == Votes::kSwapSize && !unwanted.empty();
@@ -106,7 +109,9 @@ bool Reconfigurer::KeepsPace(const Follower& learner) {
   if (!learner.votes() || !learner.keeps_up() || learner.held() < lap_end_) return false;
   lap_end_ = log_.commit();
   const Duration lap_time = lane_.loop.now() - std::exchange(lap_began_, lane_.loop.now());
-  return learner.held() >= lap_end_ || lap_time <= kLapTimeMax;
+  if (!first_lap_began_) first_lap_began_ = lap_began_;
+  const Duration allowed = kLapTimeWanted + (lap_began_ - *first_lap_began_) / kLapPatience;
+  return learner.held() >= lap_end_ || lap_time <= allowed;
 }
 
 bool Reconfigurer::IsQuorate(const Votes& votes) const {

@@ -59,6 +59,7 @@ class Reconfigurer {
   // The commit point that the learner is running for, and since when.
   Position lap_end_ = 0;
   Instant lap_began_;
+  std::optional<Instant> first_lap_began_;  // Since it last attached.
   Instant next_dispute_question_;
   std::map<std::string, Instant> undisputed_until_;  // By member.
   // By member, since the last change. It is Instant::max() for one that has applied that.

@@ -1,4 +1,4 @@
-// What a slow or stalled memory node costs the reads of its ranges.
+// What a slow or stalled memory node costs its ranges.
 
 #include "common/base/counter.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -71,6 +71,30 @@ TEST_F(Scenario, ReadsThatAreLateForTheirSizeAreNotAllHedged) {
   const uint64_t before = hedges.value();
   EXPECT_EQ(scene.Write(steps), Status::Code::kOk);
   EXPECT_LE(hedges.value() - before, 70);
+}
+
+// The two directions of its link open briefly and in turn, so it never holds the latest commit.
+TEST_F(Scenario, ANewCopyThatAlwaysTrailsJoinsUnderSteadyWrites) {
+  for (const Duration trail : {10ms, 40ms}) {
+    SCOPED_TRACE(trail.count());
+    Scene scene({.compute_count = 1, .compute_lanes = 1, .memory_count = 4, .memory_lanes = 1, .lease_timeout = 20ms,
+               .replica = {.memtable_size = 64 * kMiB, .journal_size = 512 * kMiB},
+               .arena = {.budget = 256 * kMiB, .log_budget = 128 * kMiB}});
+    Names members;
+    scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
+      if (log.settled()) members = log.range().replicas;
+    });
+    const Names wanted = {"memory-1", "memory-2", "memory-3"};
+    scene.BeginCall(wire::Reconfigure{1, kFirstSet, wanted}, [](const auto& /*result*/) {});
+    Node* from = &scene.compute();
+    Node* to = &scene.memory(3);
+    for (const Duration end = scene.now() + 10s; members != wanted && scene.now() < end;) {
+      scene.CutOff(*from, *to, 2 * trail - 1ms);
+      std::swap(from, to);
+      for (int i = 0; i < trail / 1ms; ++i, scene.Pass(1ms)) scene.BeginPut("x", "value");
+    }
+    EXPECT_EQ(members, wanted);
+  }
 }
 
 }  // namespace
