@@ -56,6 +56,7 @@ ServedRange::ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& lis
       holds_(lane.loop, log_),
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
+      start_watch_(lane, log_, listener),
       load_(lane.loop) {
   lane.pause_gate.NoteUse(PauseGate::Keys::kAll);
 }

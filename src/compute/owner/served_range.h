@@ -7,6 +7,7 @@
 #include "compute/owner/reads/holds.h"
 #include "compute/owner/reads/pins.h"
 #include "compute/owner/replication/reconfigurer.h"
+#include "compute/owner/replication/start_watch.h"
 #include "compute/owner/scrub/comparer.h"
 #include "compute/owner/writes/writes.h"
 
@@ -94,6 +95,7 @@ class ServedRange {
   Holds holds_;
   Pins pins_;
   Reconfigurer reconfigurer_;
+  StartWatch start_watch_;
   LoadMeter load_;
   Comparer comparer_{lane_, log_};
   RangeFeed feed_{lane_, log_};
