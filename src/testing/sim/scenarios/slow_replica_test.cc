@@ -77,9 +77,13 @@ TEST_F(Scenario, ReadsThatAreLateForTheirSizeAreNotAllHedged) {
 TEST_F(Scenario, ANewCopyThatAlwaysTrailsJoinsUnderSteadyWrites) {
   for (const Duration trail : {10ms, 40ms}) {
     SCOPED_TRACE(trail.count());
-    Scene scene({.compute_count = 1, .compute_lanes = 1, .memory_count = 4, .memory_lanes = 1, .lease_timeout = 20ms,
-               .replica = {.memtable_size = 64 * kMiB, .journal_size = 512 * kMiB},
-               .arena = {.budget = 256 * kMiB, .log_budget = 128 * kMiB}});
+    Scene scene({.compute_count = 1,
+                 .compute_lanes = 1,
+                 .memory_count = 4,
+                 .memory_lanes = 1,
+                 .lease_timeout = 20ms,
+                 .replica = {.memtable_size = 64 * kMiB, .journal_size = 512 * kMiB},
+                 .arena = {.budget = 256 * kMiB, .log_budget = 128 * kMiB}});
     Names members;
     scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
       if (log.settled()) members = log.range().replicas;

@@ -30,7 +30,7 @@ TEST_F(Scenario, ATakeOverDoesWithoutTheOnlyHolderOfItsLogIfThatFreezes) {
     });
     scene.HoldAnswersToSecondCompute(2, 50ms);
     scene.StartCompute(1);
-scene.compute(1).directory()->Learn(scene.first);
+    scene.compute(1).directory()->Learn(scene.first);
     scene.TellSecondCompute({scene.first.range, scene.first.epoch});
     scene.Pass(1s);
     ASSERT_EQ(adopted_end, "m");
