@@ -22,7 +22,8 @@ The first design had the command wait no longer than before. An owner may keep e
 
 **What stays open, and why.**
 
-- The old side has most of the memory nodes that it knows, as two of three. It sees just what it would if etcd, one memory node and the other compute nodes had died, and `fail_over_without_etcd` requires service then.
+- The old side has most of the memory nodes that it knows, as two of three. It sees just what it would if etcd, one memory node and the other compute nodes had died, and reads are promised then.
+  So it answers reads, and under `--ack memory` also takes writes.
   To stop it, an owner without etcd would have to hear from every memory node.
 - The compute node reaches most memory nodes, but neither etcd nor any node that passes the new route on.
 - The given-up nodes first return while etcd has lost the route and the range's new nodes are all away. They see just what a cluster of their own would after a power cut that wiped etcd, and that must reopen.
