@@ -3,9 +3,12 @@
 import json
 import os
 import shutil
+import signal
+import subprocess
 from base64 import b64encode
 
 from admin import post_to_etcd, write
+from cluster import WEIR
 from waiting import wait_until
 
 OLD_NODES = ("memory-0", "memory-1", "memory-2")
@@ -55,6 +58,57 @@ def count_changes(cluster, cursor):
         if not page:
             return count
         count += len(page)
+
+
+def begin(cluster, *args):
+    return subprocess.Popen([WEIR, *args, "--dir", cluster.dir], stdout=subprocess.PIPE, text=True)
+
+
+def test_a_drain_does_not_take_a_silent_node_for_empty(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    stored_changes(cluster)
+    first_file = stored_positions(cluster, "memory-0")[0]
+    cluster.run("local", "add", "memory")
+    cluster.run("node", "drain", "memory-0")
+    # Its log is owed again, and there is no planner to hand it over.
+    for name in ("compute-0", "memory-3"):
+        cluster.kill(name, signal.SIGTERM)
+    for file in list((cluster.dir / cluster.node("memory-3")["data_dir"]).rglob("feed1-*")):
+        file.unlink()
+    cluster.start("memory-3")
+    with begin(cluster, "node", "drain", "memory-0") as drain:
+        assert any("Handing over" in line for line in drain.stdout)
+        cluster.kill("memory-0")
+        assert drain.stdout.read() == "Waiting for memory-0 to answer.\n"
+    assert drain.returncode == 1
+    cluster.up()
+    assert "is empty" in cluster.run("node", "drain", "memory-0").stdout
+    assert covers(stored_positions(cluster, "memory-3"), *first_file)
+
+
+def test_a_lost_node_is_followed_until_its_log_is_copied_again(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    stored_changes(cluster)
+    first_file = stored_positions(cluster, "memory-1")[0]
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-0")
+    cluster.run("node", "lost", "memory-0")
+    assert covers(stored_positions(cluster, "memory-3"), *first_file)
+
+
+def test_a_silent_spare_is_not_taken_for_a_lack_of_room(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-0")
+    cluster.kill("memory-3", signal.SIGSTOP)
+    with begin(cluster, "node", "lost", "memory-0") as lost:
+        waited = any("memory-3 runs, but does not answer" in line for line in lost.stdout)
+        cluster.kill("memory-3", signal.SIGCONT)
+        assert waited and "No range needs memory-0" in lost.stdout.read()
+    assert lost.returncode == 0
 
 
 def test_a_node_is_drained_only_once_its_log_is_handed_over_even_without_the_command(new_cluster):

@@ -196,3 +196,31 @@ def test_the_units_join_a_cluster(home, served):
         assert Patient("127.0.0.1", port + 1).get("unit") == b"works"
         wait_until(lambda: {"m", "c"} <= {n["name"] for n in served.status()["nodes"] if n["up"]})
     assert [node.returncode for node in nodes] == [0, 0, 0]
+
+
+def test_an_upgrade_keeps_the_library_of_older_programs_until_weir_is_removed(home, tmp_path):
+    old, root, stubs = tmp_path / "old", tmp_path / "root", tmp_path / "stubs"
+    for folder in (old / "DEBIAN", old / "usr/lib", root / "var/lib/dpkg", stubs):
+        folder.mkdir(parents=True, mode=0o755)
+    (old / "DEBIAN/control").write_text(
+        "Package: weir\nVersion: 0.3.0\nArchitecture: all\nMaintainer: x\nDescription: x\n")
+    (old / "usr/lib/libweir.so.0.3").write_text("old")
+    run("dpkg-deb", "--build", old)
+    # The package's scripts must leave this machine alone.
+    for program in ("adduser", "systemctl", "deb-systemd-invoke"):
+        (stubs / program).symlink_to("/bin/true")
+
+    def dpkg(*words):
+        run("dpkg", f"--root={root}", f"--log={tmp_path}/log",
+            "--force-depends,not-root,script-chrootless", *words,
+            env={"PATH": f"{stubs}:/usr/sbin:/usr/bin:/sbin:/bin"})
+
+    [new], library = home.glob("weir_*.deb"), root / "usr/lib/libweir.so.0.3"
+    install_old = ("--install", tmp_path / "old.deb")
+    for step in (install_old, ("--unpack", new), ("--configure", "weir"), install_old,
+                 ("--install", new), ("--install", new)):
+        dpkg(*step)
+        assert library.read_text() == "old"
+    assert (root / "var/lib/dpkg/diversions").read_text() == ""
+    dpkg("--remove", "weir")
+    assert not list(root.glob("usr/lib/libweir*"))

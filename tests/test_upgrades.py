@@ -6,6 +6,8 @@ import socketserver
 import struct
 from threading import Thread
 
+import pytest
+
 from cluster import weir
 from waiting import wait_until
 
@@ -84,3 +86,15 @@ def test_a_restart_in_turn_halts_while_etcd_is_down(cluster):
     assert waited.returncode == 1 and "cannot reach etcd" in waited.stdout
     cluster.start("etcd-0")
     assert cluster.run("status", "--wait").stdout.startswith("Healthy")
+
+
+@pytest.mark.parametrize("name, cause", [("memory-0", "no answer from memory-0"),
+                                         ("compute-0", "some keys are not served")])
+def test_an_upgrade_is_not_called_finished_for_data_that_was_not_seen(new_cluster, name, cause):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    cluster.kill(name, signal.SIGTERM)
+    done = cluster.run("upgrade", "finish", check=False)
+    assert done.returncode == 1 and cause in done.stderr
+    cluster.up()
+    cluster.run("upgrade", "finish")

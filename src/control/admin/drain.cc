@@ -72,12 +72,42 @@ Progress Remains(const Console& console, const std::string& node) {
   return left;
 }
 
-absl::Status AwaitFeedHandover(Console& console, const std::string& node, Tell tell) {
+// Only the node itself can say that it has nothing left.
+class Witness {
+ public:
+  Witness(const Console& console, std::string node, Tell tell)
+      : console_(console), node_(std::move(node)), tell_(tell) {}
+
+  // Aborted while the node does not answer.
+  absl::Status Check() {
+    if (!console_.state().IsDraining(node_))
+      return absl::FailedPreconditionError(node_ + " is no longer draining");
+    const auto is_silent = [&](const LaneAnswer& lane) {
+      return lane.lane_id.node == node_ && !lane.reply;
+    };
+    const Survey& survey = console_.survey();
+    if (survey.Answers(node_) && std::ranges::none_of(survey.lanes, is_silent))
+      return absl::OkStatus();
+    if (!std::exchange(told_, true)) tell_("Waiting for " + node_ + " to answer.");
+    return absl::AbortedError(
+        node_ + " does not answer, and may not be empty; start it, and run the command again");
+  }
+
+ private:
+  const Console& console_;
+  const std::string node_;
+  const Tell tell_;
+  bool told_ = false;
+};
+
+absl::Status AwaitFeedHandover(Console& console, const std::string& node, Witness& witness, Tell tell) {
   size_t least = SIZE_MAX;
   const auto attempt = [&]() -> absl::StatusOr<Route> {
-    // One that has failed meanwhile has nothing to give.
-    if (console.survey().FindInventory(node) == nullptr) return Route{};
-    const size_t count = ListFeedLogs(console).CountOwed(node);
+    WEIR_TRY(witness.Check());
+    const FeedLogs logs = ListFeedLogs(console);
+    if (logs.silent.contains(node))
+      return absl::AbortedError(node + " does not list its files; run the command again");
+    const size_t count = logs.CountOwed(node);
     if (count == 0) return Route{};
     if (least == SIZE_MAX) tell("Handing over the log that it keeps for the change feed.");
     if (count < least) console.RenewPatience();
@@ -103,17 +133,18 @@ absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
   const Etcd::Entry mark{DrainKey(node), NodeValue(node)};
   WEIR_TRY(console.etcd().Commit({}, {&mark, 1}).status());
   tell(node + " is draining.");
+  Witness witness(console, node, tell);
   int empty_looks = 0;
   WEIR_TRY(Follow(access, console, "Draining it", tell, [&]() -> absl::StatusOr<Progress> {
-    if (!console.state().IsDraining(node)) {
-      return absl::FailedPreconditionError(node + " is no longer draining");
-    }
     Progress left = Remains(console, node);
+    // Its ranges can move on without it.
+    const absl::Status heard = witness.Check();
+    if (left.ranges == 0 || !absl::IsAborted(heard)) WEIR_TRY(heard);
     empty_looks = left.ranges == 0 ? empty_looks + 1 : 0;
     left.unsure = empty_looks < kEmptyLooksMin;
     return left;
   }));
-  WEIR_TRY(AwaitFeedHandover(console, node, tell));
+  if (member->role == Role::kMemory) WEIR_TRY(AwaitFeedHandover(console, node, witness, tell));
   tell(fmt::format("{} is empty. To remove it, stop it and run: {}", node,
                    Command("node lost " + node, access.local_dir)));
   return absl::OkStatus();

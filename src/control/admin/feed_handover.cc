@@ -140,6 +140,19 @@ FeedLogs ListFeedLogs(Console& console) {
   return *std::move(logs);
 }
 
+// Some files always seem short, so only the planner can say that a repair is over.
+size_t CountFeedRepairs(Console& console) {
+  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
+  if (console.state().feed_disks == DigestOf(disks)) return 0;
+  FeedLogs logs = ListFeedLogs(console);
+  if (!logs.NarrowTo(disks)) return SIZE_MAX;
+  LogExtents sources = logs.draining;
+  sources.insert(logs.staying.begin(), logs.staying.end());
+  size_t count = 0;
+  for (const auto& [node, copies] : PlanFeedHandover(sources, logs.staying)) count += copies.size();
+  return count;
+}
+
 FeedCopies PlanFeedHandover(const LogExtents& sources, const LogExtents& staying) {
   std::map<std::string, Coverage> nodes = CoverageOf(staying);
   const auto choose = [&](const LogExtent& extent) {

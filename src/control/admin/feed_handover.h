@@ -35,6 +35,9 @@ void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& su
 
 class Console;
 FeedLogs ListFeedLogs(Console& console);
+// How many copies of files the planner has yet to make since the disks last changed. SIZE_MAX if
+// that is not known.
+size_t CountFeedRepairs(Console& console);
 
 struct FeedCopy {
   std::string source;

@@ -4,9 +4,28 @@
 
 #include "common/base/check.h"
 #include "control/admin/console.h"
+#include "control/view/closure.h"
 #include "control/view/upgrade.h"
 
 namespace weir::control {
+namespace {
+
+// Aborted if the look leaves the level of a folder or a log unknown.
+absl::Status CheckAllIsSeen(const Console& console, const std::string& local_dir) {
+  if (const auto silent = SilentMemoryNodes(console.state(), console.survey()); !silent.empty()) {
+    return absl::AbortedError(fmt::format(
+        "no answer from {}; run it again once all memory nodes answer, or for one that is gone for good: {}",
+        NameSome(silent), Command("node lost " + silent.front(), local_dir)));
+  }
+  const ClusterView& seen = console.cluster_view();
+  if (!seen.gaps.empty() || std::ranges::count(seen.ranges, nullptr, &RangeView::served) > 0) {
+    return absl::AbortedError(fmt::format("some keys are not served; see `{}`, and run it again",
+                                          Command("status", local_dir)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::Status RaiseClusterLevel(Etcd& etcd, const std::string& local_dir) {
   while (true) {
@@ -50,11 +69,15 @@ absl::Status FinishUpgrade(const Access& access, absl::FunctionRef<void(const st
                         wire::RaiseLevel{upgrade.level})
                    .status());
     }
+    WEIR_TRY(CheckAllIsSeen(console, access.local_dir));
     if (upgrade.logs_behind == 0) return Route{};
     return absl::AbortedError(fmt::format("{} ranges have yet to reach level {}; run it again",
                                           upgrade.logs_behind, upgrade.level));
   };
-  WEIR_TRY(console.Persist(spread).status());
+  if (const absl::Status status = console.Persist(spread).status(); !status.ok()) {
+    return {status.code(), "the level is set in etcd, but may not have reached all data: " +
+                               std::string(status.message())};
+  }
   tell(upgrade.level > level_before
            ? fmt::format("the cluster is now at level {}, and cannot go back to an older release",
                          upgrade.level)

@@ -10,7 +10,7 @@ namespace weir::control {
 // Raises the level in etcd to the highest that any member knows. FailedPrecondition unless all do.
 absl::Status RaiseClusterLevel(Etcd& etcd, const std::string& local_dir = "");
 
-// Does that, and waits until the running nodes' folders and logs have the level. Safe to repeat.
+// Does that, and waits until it sees the level in every folder and log. Safe to repeat.
 absl::Status FinishUpgrade(const Access& access, absl::FunctionRef<void(const std::string&)> tell);
 
 }  // namespace weir::control

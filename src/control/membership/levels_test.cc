@@ -82,6 +82,30 @@ TEST_F(LevelsTest, AMemoryNodeBringsItsLevelToAnEtcdThatHasForgottenIt) {
   EXPECT_EQ(Progress().level, 2);
 }
 
+TEST_F(LevelsTest, ItDoesSoTooIfARestoredEtcdStillHasItsLease) {
+  Membership::Options options = Node("m0", 2);
+  options.stored_level = [] { return 2; };
+  const auto node = Membership::Join(options);
+  ASSERT_TRUE(node.ok());
+  const Etcd::Entry older{kClusterKey, ToValue(ClusterRecord{.id = (*node)->cluster_id()})};
+  ASSERT_TRUE(*etcd.Commit({}, {&older, 1}));
+  EXPECT_TRUE(Eventually([&] { return Progress().level == 2; }));
+}
+
+TEST(Upgrade, OffersNoWayBackOnceAFolderOrALogHasTheLevel) {
+  ClusterState state;
+  state.members = {{"a", {.name = "a", .known_level = 2}}};
+  EXPECT_THAT(Upgrade::Of(state).NextStep(""), HasSubstr("may still go back"));
+  Survey folder;
+  folder.inventories["a"].reply.emplace().level = 2;
+  Survey log;
+  log.lanes.emplace_back().reply.emplace().ranges.emplace_back().level = 2;
+  for (const Survey& survey : {folder, log}) {
+    EXPECT_EQ(Upgrade::Of(state, survey).level, 2);
+    EXPECT_EQ(Upgrade::Of(state, survey).NextStep(""), "");
+  }
+}
+
 TEST(Upgrade, OrdersReleasesByTheirNumbersAndLeavesOutLostNodes) {
   ClusterState state;
   state.members = {{"a", {.name = "a", .release = "0.2.9"}},

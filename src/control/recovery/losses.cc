@@ -8,6 +8,7 @@
 #include "common/base/check.h"
 #include "common/base/lists.h"
 #include "control/admin/console.h"
+#include "control/admin/feed_handover.h"
 #include "control/etcd/registry.h"
 #include "control/membership/membership.h"
 #include "control/recovery/lineage_record.h"
@@ -149,6 +150,53 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
   }
   if (left.homeless + left.closed + left.held_up == 0 && left.awaited.empty())
     tell(fmt::format("No range needs {} any more.", node));
+}
+
+// Aborted while a memory node gives no answer, although it has its lease and refuses no connection.
+// A look without it would say that there is no room, no quorum, or nothing to copy.
+absl::Status CheckNoneIsUnheard(const Console& console) {
+  for (const std::string& node : SilentMemoryNodes(console.state(), console.survey())) {
+    if (console.state().leases.contains(node) && !console.survey().inventories.at(node).refused)
+      return absl::AbortedError(node + " runs, but does not answer");
+  }
+  return absl::OkStatus();
+}
+
+// Whether the planner's repair of the feed's log has to wait for an operator.
+bool LacksNodesForACopy(const Console& console) {
+  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
+  const auto has_disk = [&](const std::string& node) { return disks.contains(node); };
+  return std::ranges::any_of(console.cluster_view().ranges, [&](const RangeView& view) {
+    const size_t count = std::ranges::count_if(view.route.range.replicas, has_disk);
+    return count < kReplicaCount || view.IsHeldUp() ||
+           WhyClosed(view, console.state(), console.survey());
+  });
+}
+
+absl::Status AwaitFeedRepair(const Access& access, Console& console, Tell tell) {
+  const std::string advice =
+      "before another memory node goes, run: " + Command("status --wait", access.local_dir);
+  size_t least = SIZE_MAX;
+  bool told = false;
+  const auto attempt = [&]() -> absl::StatusOr<Route> {
+    WEIR_TRY(CheckNoneIsUnheard(console));
+    const size_t count = CountFeedRepairs(console);
+    if (count == 0) return Route{};
+    if (LacksNodesForACopy(console)) {
+      tell("The change feed's log is copied again only once every range has three copies; " + advice);
+      return Route{};
+    }
+    if (!std::exchange(told, true)) tell("Copying the change feed's log again.");
+    const auto is_copied = [](const RangeView& view) {
+      return view.served != nullptr && !view.served->learner.empty();
+    };
+    if (count < least || std::ranges::any_of(console.cluster_view().ranges, is_copied))
+      console.RenewPatience();
+    least = std::min(least, count);
+    console.Pause(kLookPause);
+    return absl::AbortedError("the change feed's log is not copied again yet; " + advice);
+  };
+  return console.Persist(attempt).status();
 }
 
 // The memory nodes to give up, and the silent compute nodes that could serve from them.
@@ -549,12 +597,21 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
   Console console(access);
   WEIR_TRY(MarkLost(console, node));
   tell(node + " is declared lost.");
-  return Follow(access, console, "Replacing it", tell, [&]() -> absl::StatusOr<Progress> {
+  const auto& members = console.state().members;
+  const bool kept_data = !members.contains(node) || members.at(node).role == Role::kMemory;
+  bool told = false;
+  WEIR_TRY(Follow(access, console, "Replacing it", tell, [&]() -> absl::StatusOr<Progress> {
     if (!console.state().IsLost(node)) return RegisteredAgain(node);
     const Dependents left(console, node);
-    if (left.moving == 0) TellWhatIsLeft(access, node, left, tell);
-    return Progress{left.moving, left.copying};
-  });
+    if (left.moving > 0) return Progress{left.moving, left.copying};
+    if (const absl::Status heard = CheckNoneIsUnheard(console); kept_data && !heard.ok()) {
+      if (!std::exchange(told, true)) tell("Waiting: " + std::string(heard.message()));
+      return heard;
+    }
+    TellWhatIsLeft(access, node, left, tell);
+    return Progress{};
+  }));
+  return kept_data ? AwaitFeedRepair(access, console, tell) : absl::OkStatus();
 }
 
 absl::Status AcceptLoss(const Recovery& recovery) {

@@ -64,6 +64,15 @@ TEST_F(RecoveryOrdersTest, OneIsSettledOnceItsKeysAreServedByARangeThatItDoesNot
   EXPECT_TRUE(settled().empty());
 }
 
+TEST_F(RecoveryOrdersTest, OneThatHasEndedIsNotEndedAgainAndHidesNoLaterOne) {
+  survey.lanes.emplace_back().reply = {{{route, /*serving=*/true, route.range.replicas}}};
+  Note({"a", "m"}, RecoveryOrderValue(kEpochLeap));
+  Note({"a", "m"}, std::nullopt);
+  Note({"m", ""}, RecoveryOrderValue(2 * kEpochLeap));
+  EXPECT_EQ(SettledRecoveryOrders(state, ClusterView::Draw(state, survey)),
+            (std::vector<Bounds>{{"m", ""}}));
+}
+
 TEST_F(RecoveryOrdersTest, AFoundingNeedsANewPlanIfTheOldCopiesComeBack) {
   const wire::Take take{{9, {}, {"m3", "m4", "m5"}, kEpochLeap}, kEpochLeap, /*found=*/true, true};
   EXPECT_TRUE(StageOf(take, LaneId{"c0"}, survey, ClusterView::Draw(state, survey)).outdated);
