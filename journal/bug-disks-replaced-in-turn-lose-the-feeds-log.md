@@ -8,10 +8,12 @@
 
 **Fix.** When a repair ends, the planner writes a digest of the disks to etcd. While the present disks have another digest and some file is short, the status is `DEGRADED` and not `complete`. A repair covers only the files of its first listing. By the code it could otherwise go on for as long as writes do.
 
+`weir node lost` waits by the same rule, and fails after 20 s without progress. While some range lacks the nodes for three copies, the planner copies nothing, and the command says so.
+
 **Not taken.** Letting the status judge by the files alone. The newest always seem short, and a damaged one stays so, so the wait might never end.
 
 **Cost.** After a change of disks, `--wait` lasts as long as the copying; not measured at scale. A cluster without such a log waits for nothing.
 
-**What is left.** A repair also ends when it has given up on files that are damaged or find no room, and the status does not name those. `weir node lost` follows only the ranges, and the JSON's `healthy` keeps its meaning.
+**What is left.** A repair also ends when it has given up on files that are damaged or find no room, and the status does not name those. The JSON's `healthy` keeps its meaning.
 
-**Test.** `test_the_log_of_a_lost_disk_is_copied_again` in `tests/test_feed_copies.py`, which used to wait for the files itself.
+**Test.** `test_the_log_of_a_lost_disk_is_copied_again` in `tests/test_feed_copies.py`, which used to wait for the files itself, and `test_a_lost_node_is_followed_until_its_log_is_copied_again`.

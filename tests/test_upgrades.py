@@ -98,3 +98,9 @@ def test_an_upgrade_is_not_called_finished_for_data_that_was_not_seen(new_cluste
     assert done.returncode == 1 and cause in done.stderr
     cluster.up()
     cluster.run("upgrade", "finish")
+
+
+def test_a_new_cluster_is_not_upgrading(cluster):
+    status = cluster.status()
+    assert {node["known_level"] for node in status["nodes"]} == {status["level"]}
+    assert "upgrade_step" not in status

@@ -179,6 +179,20 @@ absl::Status Membership::CheckLevel(uint32_t level) const {
                   level, options_.member.known_level));
 }
 
+// A restored etcd may still have this node's lease, and even the revision that it saw last.
+absl::Status Membership::RestoreLevel() {
+  const uint32_t stored = options_.stored_level();
+  if (stored == kFirstLevel) return absl::OkStatus();
+  const auto raise = [&](std::optional<ClusterRecord>& record) {
+    if (!record || record->id != options_.cluster_id || record->level >= stored)
+      return absl::CancelledError();
+    record->level = stored;
+    return absl::OkStatus();
+  };
+  const absl::Status status = ChangeRecord(etcd_, raise).status();
+  return absl::IsCancelled(status) ? absl::OkStatus() : status;
+}
+
 // Owners that reached one node under two names could count it twice in a quorum.
 absl::Status Membership::CheckAddress() {
   const Member& self = options_.member;
@@ -318,6 +332,7 @@ absl::Status Membership::Renew(Duration timeout) {
     }
     campaigned_at_revision_ = renewal->revision;
   }
+  WEIR_TRY(RestoreLevel());
   revision_ = renewal->revision;
   renewal_began_ = began;
   return absl::OkStatus();

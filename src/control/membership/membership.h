@@ -76,6 +76,7 @@ class Membership {
   absl::Status FoundUnlessAnotherDoes();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
   absl::Status CheckLevel(uint32_t level) const;
+  absl::Status RestoreLevel();
   absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::StatusOr<int64_t> GrantLease();

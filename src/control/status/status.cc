@@ -33,7 +33,9 @@ class Doctor {
   ClusterStatus Examine() && {
     status_.record = state_.record.value_or(ClusterRecord{});
     status_.planner = state_.planner;
-    status_.upgrade_step = Upgrade::Of(state_, survey_).NextStep(local_dir_);
+    const Upgrade upgrade = Upgrade::Of(state_, survey_);
+    status_.record.level = upgrade.level;
+    status_.upgrade_step = upgrade.NextStep(local_dir_);
     for (const auto& [name, member] : state_.members) ExamineNode(member);
     ExplainCutOffNodes();
     const ClusterView cluster_view = ClusterView::Draw(state_, survey_);

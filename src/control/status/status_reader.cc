@@ -38,15 +38,8 @@ void AddOwedFeedLogs(Console& console, ClusterStatus& status) {
   }
 }
 
-// Some files always seem short, so only the planner can say that a repair is over.
 void AddFeedRepair(Console& console, ClusterStatus& status) {
-  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
-  if (!status.complete() || console.state().feed_disks == DigestOf(disks)) return;
-  if (FeedLogs logs = ListFeedLogs(console);
-      logs.NarrowTo(disks) && PlanFeedHandover(logs.staying, logs.staying).empty() &&
-      PlanFeedHandover(logs.draining, logs.staying).empty()) {
-    return;
-  }
+  if (!status.complete() || CountFeedRepairs(console) == 0) return;
   status.repairs_feed = true;
   status.problems.push_back(
       {"the memory nodes' disks have changed, and the change feed's log is still being copied",

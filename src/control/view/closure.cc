@@ -110,6 +110,7 @@ std::vector<Bounds> SettledRecoveryOrders(const ClusterState& state,
                                           const ClusterView& cluster_view) {
   std::vector<Bounds> settled;
   for (const auto& [keys, epoch] : state.recovery_orders.epochs()) {
+    if (epoch == 0) continue;  // It has ended already.
     const Bounds bounds{keys.first, keys.second};
     const auto is_settled = [&](const RangeView& view) {
       if (view.bounds().Intersect(bounds).empty()) return true;

@@ -19,6 +19,15 @@ bool IsOlder(const Member& a, const Member& b) {
 
 Upgrade Upgrade::Of(const ClusterState& state, const Survey& survey) {
   Upgrade upgrade{.level = state.record ? state.record->level : kFirstLevel};
+  // etcd may have been restored from before the upgrade was finished.
+  for (const auto& [name, inventory] : survey.inventories) {
+    if (inventory.reply) upgrade.level = std::max<uint32_t>(upgrade.level, inventory.reply->level);
+  }
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& range : lane.reply->ranges)
+      upgrade.level = std::max<uint32_t>(upgrade.level, range.level);
+  }
   for (const auto& [name, member] : state.members) {
     if (!member.lost && IsOlder(upgrade.newest, member)) upgrade.newest = member;
   }

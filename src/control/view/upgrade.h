@@ -12,7 +12,7 @@ struct Upgrade {
   // What the operator should do now; empty if nothing. `local_dir` is as in Access.
   std::string NextStep(const std::string& local_dir) const;
 
-  uint32_t level = kFirstLevel;  // The cluster's.
+  uint32_t level = kFirstLevel;  // The cluster's: the highest in etcd, a folder or a log.
   Member newest;                 // One with the latest program.
   // The members with an earlier program, memory nodes first.
   std::vector<std::string> older;

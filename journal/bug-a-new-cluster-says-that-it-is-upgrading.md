@@ -1,0 +1,13 @@
+# A new cluster said that it was upgrading
+
+**Found by** an independent tester (a model), on upgrades.
+
+**How it showed.** After a plain `weir local up`, the status said that the cluster "may still go back". Its level was 1, so no protection of level 2 was on. No release had the bug, and a developer (a model) had met it too.
+
+**Cause.** `FoundCluster` left the level at the first.
+
+**Fix.** A new cluster begins at the highest level that its first nodes know.
+
+**Cost.** A cluster that 0.4 has founded cannot go back to 0.3.
+
+**Test.** `test_a_new_cluster_is_not_upgrading` in `tests/test_upgrades.py`.
