@@ -10,4 +10,6 @@
 
 **Cost.** A cluster that 0.4 has founded cannot go back to 0.3.
 
+**What is left.** A new log takes the level only at its owner's next review of its ranges. For up to a second the status says that the level "has yet to reach all data".
+
 **Test.** `test_a_new_cluster_is_not_upgrading` in `tests/test_upgrades.py`.

@@ -100,7 +100,8 @@ class Witness {
   bool told_ = false;
 };
 
-absl::Status AwaitFeedHandover(Console& console, const std::string& node, Witness& witness, Tell tell) {
+absl::Status AwaitFeedHandover(Console& console, const std::string& node, Witness& witness,
+                               Tell tell) {
   size_t least = SIZE_MAX;
   const auto attempt = [&]() -> absl::StatusOr<Route> {
     WEIR_TRY(witness.Check());

@@ -13,9 +13,10 @@ namespace {
 // Aborted if the look leaves the level of a folder or a log unknown.
 absl::Status CheckAllIsSeen(const Console& console, const std::string& local_dir) {
   if (const auto silent = SilentMemoryNodes(console.state(), console.survey()); !silent.empty()) {
-    return absl::AbortedError(fmt::format(
-        "no answer from {}; run it again once all memory nodes answer, or for one that is gone for good: {}",
-        NameSome(silent), Command("node lost " + silent.front(), local_dir)));
+    return absl::AbortedError(
+        fmt::format("no answer from {}; run it again once all memory nodes answer, or for one that "
+                    "is gone for good: {}",
+                    NameSome(silent), Command("node lost " + silent.front(), local_dir)));
   }
   const ClusterView& seen = console.cluster_view();
   if (!seen.gaps.empty() || std::ranges::count(seen.ranges, nullptr, &RangeView::served) > 0) {

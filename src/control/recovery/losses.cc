@@ -183,7 +183,8 @@ absl::Status AwaitFeedRepair(const Access& access, Console& console, Tell tell) 
     const size_t count = CountFeedRepairs(console);
     if (count == 0) return Route{};
     if (LacksNodesForACopy(console)) {
-      tell("The change feed's log is copied again only once every range has three copies; " + advice);
+      tell("The change feed's log is copied again only once every range has three copies; " +
+           advice);
       return Route{};
     }
     if (!std::exchange(told, true)) tell("Copying the change feed's log again.");
@@ -604,7 +605,7 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
     if (!console.state().IsLost(node)) return RegisteredAgain(node);
     const Dependents left(console, node);
     if (left.moving > 0) return Progress{left.moving, left.copying};
-    if (const absl::Status heard = CheckNoneIsUnheard(console); kept_data && !heard.ok()) {
+    if (absl::Status heard = CheckNoneIsUnheard(console); kept_data && !heard.ok()) {
       if (!std::exchange(told, true)) tell("Waiting: " + std::string(heard.message()));
       return heard;
     }
