@@ -1,13 +1,28 @@
-# An owner that stalls does not notice old disks (open)
+# An owner that stalled did not notice old disks
 
-**Found by** a developer (a model), whose stalls failed `test_old_disks.py` in 4 of 12 runs. That was taken for a fault of the test. An independent reviewer (a model) found that the manual promised more.
+**Status: fixed, unless the node that takes over has started since etcd's loss.** A developer (a model) found it when stalls failed `test_old_disks.py` in 4 of 12 runs. That was taken for a fault of the test. An independent reviewer (a model) found that the manual promised more.
 
-**How it shows.** Three memory nodes return on old disks, and etcd has lost their marks. The owner still runs, but stands still just then. Another node opens the range without an acknowledged write. The owner wakes, and the status is healthy.
-Without the stall the range closes, as it should.
+Three memory nodes returned on old disks, and etcd had lost their marks. The owner still ran, but stood still just then. Another node opened the range without an acknowledged write, and the status was healthy.
 
-**Cause.** Only the owner remembers its commit point, and only its own take-over uses that.
+## Cause
 
-**A fix, not tried.** A take-over that has no majority of voters first asks all registered compute nodes for the highest commit point that they know of the range. It waits for the last owner's node until that answers or has restarted, or an operator gives it up.
-So after a crash of two memory nodes, a silent compute node would keep its ranges closed. A cheaper half is for a deposed owner to compare its commit point with its successor's log. That would report the loss, but only after wrong answers.
+Only the owner remembered its commit point, and only its own take-over used that. It also forgot the point once it was deposed.
 
-**Test.** `tests/test_open_old_disks.py`, expected to fail.
+## Fix
+
+A take-over of a range whose members have mostly restarted asks the last owner for its commit point. If the best log is shorter, the copies count as lost and the range closes. A node remembers the commit points of at least the last 16,384 ranges that it has lost.
+
+Each compute node watches whether etcd's marks vanish or go back. If they have, or etcd cannot be asked, it waits for the owner until that answers, refuses connections, has a new address or is declared lost.
+Otherwise it waits 250 ms. Always to wait would make a plain power cut need an operator whenever a compute machine stays off.
+
+## Cost
+
+After a restart of most of its memory nodes, a range opens one round trip later, or 250 ms later if its last owner is silent. After a loss of etcd's data it stays closed for as long as that owner is silent. The status does not name that cause; the log does.
+
+## What is left
+
+A compute node that started after etcd's loss sees just what it would see after a power cut. It passes over a silent owner, or does not know of it. An owner of release 0.3.0 cannot be asked.
+
+## Tests
+
+`tests/test_stalled_owner.py` and `stalled_owner_test.cc`. The latter has the open case as `OpenBugANodeThatMissedEtcdsLossPassesItOver`.

@@ -13,7 +13,7 @@ from waiting import wait_until
 
 NAMES = ["memory-0", "memory-1", "memory-2"]
 
-# After a false alarm, a node that knows nothing may take a range: see test_open_old_disks.py.
+# These are about the owner's own take-over. For another node's, see test_stalled_owner.py.
 pytestmark = pytest.mark.long_lease
 
 

@@ -34,6 +34,7 @@ struct Lane {
                        options.shares.parked_calls};
   NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
+  std::map<std::pair<std::string, uint32_t>, rpc::Caller> last_owners;  // By node and lane.
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;
   // Bytes of writes that are not yet logged.

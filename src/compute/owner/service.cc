@@ -19,6 +19,7 @@
 #include "compute/owner/writes/number_limit.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
+#include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::owner {
@@ -61,7 +62,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<WithShortLists<wire::Write>, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin,
           wire::Unpin, wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
     Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
-    Offer<wire::PreparePurge>(rpc::Audience::kTrusted);
+    Offer<wire::PreparePurge, wire::RecallCommit>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
@@ -542,6 +543,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       key = key < start ? start : end;
     if (!request.key.empty()) cursors_.Keep(request.cursor, std::string(request.key));
     lane_.server.Reply(to, wire::Cursor::Reply{key});
+  }
+
+  void Handle(Requester to, const wire::RecallCommit& request) {
+    log::Rank commit = lane_.directory.past_commits().Of(request.range);
+    const auto claim = claims_.find(request.range);
+    const Replicator* log = claim == claims_.end() ? nullptr : claim->second.log();
+    if (log != nullptr && log->serving()) commit = std::max(commit, {log->epoch(), log->commit()});
+    lane_.server.Reply(to, wire::RecallCommit::Reply{commit.first, commit.second});
   }
 
   void Handle(Requester to, const wire::Ping& /*request*/) { lane_.server.Reply(to, rpc::Done{}); }

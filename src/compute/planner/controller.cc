@@ -60,7 +60,12 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
       shared_zones_(shared_zones),
       irreplaceable_(irreplaceable),
       etcd_(access.etcd_endpoints),
-      mirror_(access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); }) {
+      mirror_(
+          access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); },
+          [this](Mirror::Marks marks) {
+            if (marks == Mirror::Marks::kLost) directory_.NoteLostMarks();
+            directory_.SetMarksUnknown(marks == Mirror::Marks::kUnknown);
+          }) {
   directory_.isolation().HearEtcd(membership_.renewal_began());
   mirror_.Start();
   thread_.loop().Post([this] { CheckEtcd(); });

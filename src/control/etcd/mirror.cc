@@ -14,8 +14,10 @@ bool IsMark(const Etcd::Entry& entry) { return entry.key.starts_with(JournalKey(
 
 }  // namespace
 
-Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener)
-    : etcd_(etcd_endpoints), listener_(std::move(listener)) {}
+Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener, MarksListener marks_listener)
+    : etcd_(etcd_endpoints),
+      listener_(std::move(listener)),
+      marks_listener_(std::move(marks_listener)) {}
 
 Mirror::~Mirror() {
   stop_.Open();
@@ -66,7 +68,9 @@ void Mirror::Run() {
 }
 
 bool Mirror::Follow() {
+  marks_listener_(Marks::kUnknown);
   const auto listing = etcd_.List(kKeyPrefix);
+  if (listing.ok()) marks_listener_(CompareMarks(listing->entries, /*replace=*/true));
   if (!listing.ok() || !Absorb(listing->entries, /*replace=*/true)) return false;
   told_to_ = watched_to_ = listing->revision;
   while (Watch()) {
@@ -83,6 +87,7 @@ bool Mirror::Watch() {
     for (const Etcd::Entry& change : changes) {
       whole = change.revision <= watched_to_.exchange(change.revision) + 1 && whole;
     }
+    marks_listener_(CompareMarks(changes, /*replace=*/false));
     ours = Absorb(changes, /*replace=*/false);
     if (ours) told_to_ = watched_to_.load();
     return ours && Now() < end;
@@ -92,6 +97,23 @@ bool Mirror::Watch() {
   const auto record = etcd_.List(kClusterKey);
   return record.ok() && record->revision >= watched_to_ && !record->entries.empty() &&
          Absorb(record->entries, /*replace=*/false);
+}
+
+Mirror::Marks Mirror::CompareMarks(const std::vector<Etcd::Entry>& entries, bool replace) {
+  std::map<std::string, int64_t> unlisted;
+  if (replace) unlisted = mark_revisions_;
+  bool lost = false;
+  for (const Etcd::Entry& entry : entries) {
+    if (!IsMark(entry)) continue;
+    const int64_t revision = entry.value ? entry.revision : 0;
+    lost = revision < std::exchange(mark_revisions_[entry.key], revision) || lost;
+    unlisted.erase(entry.key);
+  }
+  for (const auto& [key, revision] : unlisted) {
+    lost = lost || revision != 0;
+    mark_revisions_.erase(key);
+  }
+  return lost ? Marks::kLost : Marks::kKept;
 }
 
 bool Mirror::Absorb(const std::vector<Etcd::Entry>& entries, bool replace) {

@@ -18,7 +18,13 @@ class Mirror {
   // Runs on the mirror's thread after each change, with the keys that were written.
   using Listener = std::function<void(const ClusterState& news)>;
 
-  Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener);
+  // Also on that thread: whether etcd still has the journal marks that it had.
+  enum class Marks : uint8_t { kKept, kUnknown, kLost };
+  using MarksListener = std::function<void(Marks)>;
+
+  Mirror(
+      const EtcdEndpoints& etcd_endpoints, Listener listener,
+      MarksListener marks_listener = [](Marks) {});
   ~Mirror();
 
   // Apart from construction, so that the listener may use the mirror. Must be called once.
@@ -43,9 +49,12 @@ class Mirror {
   // True if its time ran out and no change was missed.
   bool Watch();
   bool Absorb(const std::vector<Etcd::Entry>& entries, bool replace);
+  Marks CompareMarks(const std::vector<Etcd::Entry>& entries, bool replace);
 
   Etcd etcd_;
   Listener listener_;
+  MarksListener marks_listener_;
+  std::map<std::string, int64_t> mark_revisions_;
   std::string cluster_id_;
   std::atomic<int64_t> watched_to_ = 0;  // A revision, or 0 between watches.
   std::atomic<int64_t> told_to_ = 0;

@@ -9,6 +9,7 @@
 
 #include "common/base/level.h"
 #include "protocol/topology/isolation.h"
+#include "protocol/topology/past_commits.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route_map.h"
 
@@ -137,6 +138,21 @@ class Directory {
     return lost_.contains(node);
   }
 
+  // etcd has lost some journal marks, or for now it cannot be asked whether it has.
+  void NoteLostMarks() {
+    const std::lock_guard lock(mutex_);
+    routes_at_loss_of_marks_ = routes_;
+  }
+  void SetMarksUnknown(bool unknown) { marks_unknown_ = unknown; }
+
+  // Whether etcd may have lost marks since a log with that key had reached that epoch.
+  bool MayHaveLostMarks(std::string_view key, Epoch epoch) const {
+    const std::lock_guard lock(mutex_);
+    const RouteMap::Entry& route = routes_at_loss_of_marks_.Find(key);
+    return marks_unknown_ || (route && route->epoch >= epoch);
+  }
+
+  PastCommits& past_commits() { return past_commits_; }
   Isolation& isolation() { return isolation_; }
 
   std::optional<Route> Find(std::string_view key) const {
@@ -155,6 +171,9 @@ class Directory {
   }
 
   Isolation isolation_;
+  RouteMap routes_at_loss_of_marks_;
+  std::atomic<bool> marks_unknown_ = false;
+  PastCommits past_commits_;
   mutable std::mutex mutex_;
   std::map<std::string, std::string> addresses_;
   std::map<std::string, std::string> zones_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The call that makes two copies of a write safe from disks that go back in time.
+// The calls by which disks that go back in time are noticed.
 
 #include "protocol/wire/replica_calls.h"
 
@@ -14,6 +14,19 @@ struct LeaveMark {
 
   Ticket ticket;
   WEIR_FIELDS(ticket)
+};
+
+// Asks a lane how far its node has seen the range's log commit. Zeros if it never served the range.
+struct RecallCommit {
+  static constexpr OwnerCall kType = OwnerCall::kRecallCommit;
+  struct Reply {
+    Epoch epoch = 0;
+    Position commit = 0;
+    WEIR_FIELDS(epoch, commit)
+  };
+
+  Fixed64 range;
+  WEIR_FIELDS(range)
 };
 
 }  // namespace weir::wire

@@ -40,6 +40,7 @@ enum class OwnerCall : uint8_t {
   kJoin = 21,
   kConfirm = 22,
   kPreparePurge = 45,
+  kRecallCommit = 48,
   kHotKeys = 60,
   kCover = 23,
 };

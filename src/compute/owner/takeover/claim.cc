@@ -266,6 +266,7 @@ void Claim::OnStuck(Epoch epoch) {
 void Claim::StopServing() {
   if (!std::exchange(serving_, false)) return;
   commit_ = {served_range_->log().epoch(), served_range_->log().commit()};
+  lane_.directory.past_commits().Note(id(), commit_);
   host_.OnStoppedServing(*this);
 }
 

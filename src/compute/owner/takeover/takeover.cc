@@ -266,6 +266,7 @@ void Takeover::Decide() {
       // Those that a recovery gave up lose their votes at a restart, and else the route bars them.
       const bool unvouched = !take_.found && (verdict.kind == Kind::kAll || !prior_route_);
       if (verdict.kind == Kind::kAllButLost || leaps || unvouched) return SearchAllNodes(verdict);
+      if (MustAskLastOwner(verdict)) return AskLastOwner(verdict);
       return quorum::NeedsRecheck(evidence_, verdict) ? Recheck(verdict) : Adopt(verdict);
     }
   } else if (std::ranges::any_of(verdict.restarted, says_it_votes)) {
@@ -391,9 +392,43 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
       return RetrySoon(successor_range_on_ + " holds a later range with its keys");
     }
     if (log.history.rank() < evidence_.committed) return RetrySoon("another node has a later log");
-    Recheck(verdict);
+    MustAskLastOwner(verdict) ? AskLastOwner(verdict) : Recheck(verdict);
   };
   search_.emplace(lane_, log.range.bounds, verdict.basis, visit, done);
+}
+
+// Even voters will not do, as a restored etcd may have the tokens of old clean stops.
+bool Takeover::MustAskLastOwner(const quorum::Verdict& verdict) const {
+  const log::RangeState& log = logs_.at(verdict.best);
+  const auto has_run_on = [&](const std::string& node) {
+    const log::Identity* named = log::FindIdentity(log.identities.latest, node);
+    return Has(verdict.basis, node) && named != nullptr &&
+           named->boot_id == fenced_.at(node).continuity.boot_id();
+  };
+  return !asked_last_owner_ && !take_.found && !log.votes().QuorumPasses(has_run_on);
+}
+
+void Takeover::AskLastOwner(const quorum::Verdict& verdict) {
+  phase_.Renew();
+  retry_.Cancel();
+  const log::RangeState& log = logs_.at(verdict.best);
+  const auto done = [this, verdict, rank = log.history.rank()](log::Rank commit) {
+    asked_last_owner_ = true;
+    commit = std::max(commit, lane_.directory.past_commits().Of(take_.range.id));
+    if (commit <= rank) return Recheck(verdict);
+    evidence_.committed = std::max(evidence_.committed, commit);
+    RetrySoon("its replicas lack what an owner has committed");
+  };
+  const std::optional<Route> route = lane_.directory.Find(log.range.bounds.start);
+  if (!route || route->range.id != take_.range.id || route->owner.node.empty() ||
+      route->owner == lane_.options.lane_id) {
+    return done({});
+  }
+  obstacle_ = fmt::format(
+      "its replicas have restarted, and only {}, which is silent, could tell if their disks are "
+      "old. Wake or stop that node, or declare it lost",
+      route->owner.node);
+  last_owner_.emplace(lane_, *route, log.history.epoch(), phase_.Guard(done));
 }
 
 void Takeover::Recheck(const quorum::Verdict& verdict) {

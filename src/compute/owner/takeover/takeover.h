@@ -7,6 +7,7 @@
 
 #include "compute/owner/lane.h"
 #include "compute/owner/reads/floor.h"
+#include "compute/owner/takeover/last_owner.h"
 #include "compute/owner/takeover/search.h"
 #include "protocol/log/range_state.h"
 #include "protocol/quorum/range_below.h"
@@ -46,6 +47,9 @@ struct Adoption {
 // quorum::NeedsRecheck(). All memory nodes are first searched for a later home of the keys, unless
 // most members vote, the lane has a route for the keys, and the epoch tells of no recovery that the
 // log lacks. They are also searched once for a later log, if it has long found none to adopt.
+//
+// If most members have restarted since the log last named them, their disks may be old ones. The
+// last owner is then asked how far the log had committed.
 //
 // A recovery order may have waited for any time. It expires if a copy of its keys has logged an
 // epoch above the recovery order's, or is of a later range than the recovery order's source. It
@@ -91,6 +95,8 @@ class Takeover {
   void MarkStale(const quorum::Verdict& verdict);
   void Bury(const log::RangeState& log, const std::optional<log::RemovalMark>& found);
   void SearchAllNodes(const quorum::Verdict& verdict);
+  bool MustAskLastOwner(const quorum::Verdict& verdict) const;
+  void AskLastOwner(const quorum::Verdict& verdict);
   void Recheck(const quorum::Verdict& verdict);
   void Adopt(const quorum::Verdict& verdict);
   void RetrySoon(std::string obstacle);
@@ -124,6 +130,8 @@ class Takeover {
   bool looked_for_later_log_ = false;
   Names later_logs_on_;
   std::optional<Search> search_;
+  std::optional<LastOwner> last_owner_;
+  bool asked_last_owner_ = false;
   std::string
       successor_range_on_;  // A node where it has found the range's first key joined to another.
   Lifetime phase_;

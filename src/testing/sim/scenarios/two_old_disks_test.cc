@@ -62,6 +62,19 @@ TEST_F(Scenario, TwoOldDisksAreNoticedIfTheyDoNotKnowTheThirdCopy) {
   EXPECT_FALSE(OpensOn(scene, std::move(backups)));
 }
 
+TEST_F(Scenario, ANewMemberIsNoThirdCopyOfTheRecordThatAddsIt) {
+  Scene scene(4);
+  scene.memory(2).Kill();
+  scene.Put("x", "old");
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  while (!scene.Votes(3, 1)) scene.Pass(10us);
+  SetEtcdAway(scene, true);
+  scene.Pass(1s);
+  scene.BeginPut("x", "new");
+  scene.Pass(1s);
+  EXPECT_EQ(scene.Get("x"), "old");
+}
+
 TEST_F(Scenario, TwoOldDisksLoseNothingIfEtcdWasAway) {
   Scene scene(3);
   ASSERT_TRUE(OpensAfterTwoDisksGoBack(scene, [&] {

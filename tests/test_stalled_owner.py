@@ -1,24 +1,18 @@
-"""A known issue of old disks, which only their ranges' owner could notice."""
+"""Old disks that only their range's owner can notice, while it stands still."""
 
 import signal
 
 from admin import owner_of
-from open_bugs import open_bug, promise
 from test_old_disks import NAMES, copy_disks, overwrite_and_crash, start_on_old_disk
+from test_two_old_disks import outcome
 from waiting import wait_until
 
 
-@open_bug("no take-over asks the former owner what it had committed", race=True)
 def test_old_disks_are_noticed_although_their_owner_stalls(cluster, tmp_path):
-    def outcome():
-        status = cluster.status()
-        if "may have lost acknowledged writes" in str(status["problems"]):
-            return "closed"
-        return status["healthy"] and cluster.patient().get("key").decode()
-
     def has_been_judged():
-        status = cluster.status()
-        return owner_of(status, b"key") not in (None, owner) or "may have lost" in str(status)
+        other = "compute-1" if owner == "compute-0" else "compute-0"
+        return (f"only {owner}, which is silent" in (cluster.dir / f"logs/{other}.log").read_text()
+                or owner_of(cluster.status(), b"key") == other)
 
     cluster.patient().set("key", "old")
     copy_disks(cluster, tmp_path)
@@ -31,4 +25,4 @@ def test_old_disks_are_noticed_although_their_owner_stalls(cluster, tmp_path):
         wait_until(has_been_judged)
     finally:
         cluster.kill(owner, signal.SIGCONT)
-    promise(wait_until(outcome) != "old", "the range is healthy without an acknowledged write")
+    assert wait_until(lambda: outcome(cluster)) == "closed"
