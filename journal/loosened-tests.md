@@ -36,3 +36,30 @@ No successor refused an `EXEC` by a real fence, so that one is back as `test_res
 
 Four now have one that is expected to fail: a late deadline, a disputed key's `DEL`, a refill amid take-overs, and an `MGET` on a slow link. Each passed once with its trigger left out.
 In 20 runs, half of them with stalls, the refill showed its bug 12 times, and the others always.
+
+## The changes for 0.4.0
+
+Another independent reviewer (a model) read those from bec802bf to 05e14957. No check for a lost write or a wrong value became looser. Several checks of availability did.
+
+| Test | Verdict |
+| --- | --- |
+| `fail_over_without_etcd` | Outdated, as two copies now need etcd. Under `--ack disk` it is **looser than needed**: a sleep of 1 s checks no read, and the two nodes no longer die together. `--ack memory` keeps the old fault. |
+| The replaced node in `test_etcd.py` | Outdated only under `--ack disk`. The old demand is back for `--ack memory`. Both have a long lease, since a take-over after a stall would wait for etcd. Each passed 20 runs. |
+| The simulator's excuse for `BUSY` under wrong clocks | An excuse is needed, but this one is **too broad**. Any clock fault turns it on for good, even a jump of 1 ms, and so it holds in over half of the seeds. It should need an error as large as the manual names. The feed's reader still compares every row. |
+| `AKeyExpiresOnTimeWhicheverOneClockIsWrong` | Outdated for a wrong replica, whose refusal has its own test. But **one case was dropped**: a write with a wrong owner while a replica is away. By its author's account, a slow owner then makes a range's first key late. That needs a test of its own. |
+| The other changes in `expiry_test.cc` and `expiry_across_ranges_test.cc` | The old ones demanded the bugs. Stricter now. |
+| `FrontEnd::settled` | Sound. It waits for a state, and excuses no call. |
+| `AWitnessMayRestartWithAnotherClock` | Outdated. The checks are the same with a second witness, and the only witness's restart has its own test. |
+| Two late orders in `recoveries_test.cc`, `comparisons_test.cc`, `FencedWrites`, `test_folders.py`, `losses.py` | Only the setup changed. The first two no longer show a join beside a stopped node that is not declared lost. |
+| The recovery tests that moved | Stricter: the rival must be refused, and the old check follows a merge. The partition now makes sure that the spare is known, and the other case is an expected failure. |
+| `retries_test.cc`, `test_open_fence.py` | The constants follow the hour's lag. As strict. |
+| `halved.js` | Stricter: it fails unless the cut happened. Cut replies are an expected failure. |
+| Two old disks, from `test_open_folders.py` | It keeps etcd running, and demands that the range closes. The case without etcd must refuse the write. |
+| Two wrong clocks, from `test_open_expiry.py` | It read the key before the owner had to have seen both clocks. It now reads it again afterwards, and passed 20 runs. |
+| The other former open bugs, the feed's extra `expire`, the model, `rules.toml`, the module tests | As strict or stricter. |
+| `test_a_new_cluster_is_not_upgrading` | It still catches a cluster that begins at level 1. But its wait steps round [what is left](bug-a-new-cluster-says-that-it-is-upgrading.md) of the bug, and allows 60 s for what should take one. |
+
+### A stricter form that failed
+
+I added a split to `test_without_the_third_copy_and_etcd_writes_are_refused_and_reads_go_on`. Of 20 runs, 18 passed, one refused a `GET` for 60 s, and one was stuck when I stopped it.
+In both, the planner tried to move the range "to even out the lanes" a second after etcd and a memory node had died. Such a range gets no new owner, so a move that nothing called for seems to have ended its reads.

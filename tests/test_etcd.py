@@ -127,18 +127,27 @@ def test_an_old_etcd_that_calls_a_member_lost_frees_nothing(cluster, tmp_path):
     assert everything(cluster.redis()) == rows
 
 
-def test_a_node_that_died_while_etcd_was_down_is_replaced_once_it_is_back(new_cluster):
+@pytest.mark.parametrize("ack", ["disk", "memory"])
+def test_a_node_that_dies_while_etcd_is_down_is_replaced(new_cluster, ack):
+    def is_replaced():
+        return all(victim not in entry["replicas"] for entry in cluster.status()["ranges"])
+
+    def is_ordered():
+        return any("is to be kept on" in log.read_text()
+                   for log in cluster.dir.glob("logs/compute-*.log"))
+
     cluster = new_cluster
-    cluster.up(memory=4, compute_args="--replace-after=2s --fixed-replicas")
+    # Under --ack disk, a take-over after a stall would wait for etcd, as the new copy does.
+    cluster.up(memory=4, ack=ack,
+               compute_args="--replace-after=2s --fixed-replicas --lease-timeout=60s")
     rows = fill_four_ranges(cluster)
     victim = wait_for_map(cluster)["ranges"][0]["replicas"][0]
     cluster.kill("etcd-0")
     cluster.kill(victim)
-    wait_until(lambda: any("is to be kept on" in log.read_text()
-                           for log in cluster.dir.glob("logs/compute-*.log")))
+    wait_until(is_replaced if ack == "memory" else is_ordered)
     assert everything(cluster.redis()) == rows
     cluster.start("etcd-0")
-    wait_until(lambda: all(victim not in entry["replicas"] for entry in cluster.status()["ranges"]))
+    wait_until(is_replaced)
     wait_for_map(cluster)
     assert everything(cluster.redis()) == rows
 

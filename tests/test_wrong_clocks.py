@@ -33,8 +33,9 @@ def test_two_nodes_that_start_with_wrong_clocks_expire_no_key(cluster, tmp_path)
     client = cluster.patient()
     client.set("k", "v", ex=3600)
     restart_ahead(cluster, tmp_path, "memory-0", "memory-1")
-    assert client.get("k") == b"v" and client.ttl("k") != -2
+    assert client.get("k") == b"v"
     wait_until(lambda: "keys expire late" in str(cluster.status()))
+    assert client.get("k") == b"v" and client.ttl("k") != -2
 
 
 def test_a_wrong_clock_lengthens_no_life_while_a_replica_is_away(cluster, tmp_path):
