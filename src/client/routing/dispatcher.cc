@@ -32,6 +32,10 @@ constexpr Duration kBatchTime = 100ms;
 constexpr Duration kAdvanceGapMax = 1s;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
+// A lane that is taking a range over turns calls away one by one too, but sooner than this.
+constexpr Duration kExcusedWaitMin = 150ms;
+// So that a batch which is refused again and again comes to an end.
+constexpr uint32_t kExcusedAttemptsMax = 8;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
 Counter shed("weir_client_shed_total",
@@ -93,10 +97,33 @@ Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Credit& credit = lane.credit;
   if (code == Code::kOk) credit.OnServed();
   if (code == Code::kOverloaded) credit.OnRefused(loop_.now());
+  if (rpc::IsReply(code)) NoteArrival(pending_call);
   EndAttempt(pending_call);
   link.Note(code);
   if (!link.down()) link.line().OnAnswered(AttentiveTime() - pending_call.sent_);
   return link;
+}
+
+// Calls travel in order, so those before it have arrived too.
+void Dispatcher::NoteArrival(PendingCall& pending_call) {
+  InFlight& lane = *pending_call.in_flight_;
+  while (pending_call.queued_since_) LeaveQueue(*lane.first_queued);
+  lane.queue_moved_at = clock_;
+}
+
+void Dispatcher::ExcuseWait(PendingCall& pending_call) {
+  if (!pending_call.queued_since_ || pending_call.failure_count_ >= kExcusedAttemptsMax) return;
+  const Duration wait = pending_call.in_flight_->queue_moved_at - *pending_call.queued_since_;
+  if (wait < kExcusedWaitMin) return;
+  pending_call.started_ += wait;
+  *pending_call.queued_since_ += wait;
+}
+
+void Dispatcher::LeaveQueue(PendingCall& pending_call) {
+  ExcuseWait(pending_call);
+  pending_call.queued_since_.reset();
+  InFlight& lane = *pending_call.in_flight_;
+  if (lane.first_queued == &pending_call) lane.first_queued = pending_call.newer_;
 }
 
 Duration Dispatcher::AttentiveTime() const {
@@ -136,6 +163,10 @@ void Dispatcher::Tick() {
     lane.send_queue.Watch(loop_.now(), attentive_clock_, lane.link.caller());
     any_overloaded_ |= lane.send_queue.overloaded(loop_.now()) || lane.credit.needed(loop_.now());
     if (lane.oldest == nullptr) continue;
+    // The calls ahead may be ones that were abandoned, whose answers nobody hears of.
+    const rpc::Caller& caller = lane.link.caller();
+    if (caller.unsent() > 0 && caller.last_heard() + elapsed >= loop_.now())
+      lane.queue_moved_at = clock_;
     if (oldest == nullptr || lane.oldest->serial_ < oldest->serial_) oldest = lane.oldest;
     may_expire |= clock_ >= lane.expiry;
   }
@@ -180,6 +211,7 @@ void Dispatcher::Review(InFlight& in_flight) {
       in_flight.link.carries_bulk() || loop_.now() < in_flight.advanced_at + kAdvanceGapMax;
   for (PendingCall* next = in_flight.oldest; next != nullptr;) {
     PendingCall& pending_call = *std::exchange(next, next->newer_);
+    ExcuseWait(pending_call);
     if (pending_call.waits_for_bulk_ && is_arriving) {
       Duration& total = pending_call.patience_.total;
       total = std::clamp(clock_ - pending_call.started_ + kBulkWait, total, kBulkWaitMax);
@@ -248,6 +280,8 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
   pending_call.newer_ = nullptr;
   pending_call.older_ = std::exchange(lane->newest, &pending_call);
   (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
+  pending_call.queued_since_ = clock_;
+  if (lane->first_queued == nullptr) lane->first_queued = &pending_call;
   ++lane->count;
   ++in_flight_count_;
   lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
@@ -261,6 +295,7 @@ bool Dispatcher::AddsToBacklog(const InFlight& lane, Flows::Flow flow) const {
 }
 
 void Dispatcher::EndAttempt(PendingCall& pending_call) {
+  LeaveQueue(pending_call);
   InFlight& lane = *std::exchange(pending_call.in_flight_, nullptr);
   (pending_call.older_ ? pending_call.older_->newer_ : lane.oldest) = pending_call.newer_;
   (pending_call.newer_ ? pending_call.newer_->older_ : lane.newest) = pending_call.older_;

@@ -19,6 +19,9 @@ struct InFlight {
   Link& link;
   PendingCall* oldest = nullptr;
   PendingCall* newest = nullptr;
+  // The first that was sent after all that have been answered. It may still be on its way.
+  PendingCall* first_queued = nullptr;
+  Duration queue_moved_at{};  // When a call ahead of that was last answered.
   size_t count = 0;
   // No call's patience ends before this.
   Duration expiry = Duration::max();
@@ -36,6 +39,7 @@ class PendingCall {
   Link* in_flight_to() const { return in_flight_ != nullptr ? link_ : nullptr; }
 
  protected:
+  // It leaves out a long wait behind earlier calls to the lane, while those were being answered.
   struct Patience {
     Duration waiting;  // From the start. After it, no further attempt is sent.
     Duration total;    // From the start. After it, an attempt in flight is abandoned.
@@ -73,6 +77,8 @@ class PendingCall {
   uint64_t serial_ = 0;  // Rises in the order of issue.
   Duration started_{};
   Duration sent_{};
+  // Set from InFlight::first_queued on: since when its wait has not been excused.
+  std::optional<Duration> queued_since_;
   Instant not_before_;
   uint32_t failure_count_ = 0;
   Flows::Flow flow_ = 0;
@@ -124,6 +130,9 @@ class Dispatcher {
   void TrySend(PendingCall& pending_call, Target target);
   void BeginAttempt(PendingCall& pending_call, Target target);
   bool AddsToBacklog(const InFlight& lane, Flows::Flow flow) const;
+  void NoteArrival(PendingCall& pending_call);
+  static void ExcuseWait(PendingCall& pending_call);
+  static void LeaveQueue(PendingCall& pending_call);
   void EndAttempt(PendingCall& pending_call);
   void Abandon(PendingCall& pending_call);
   void GiveUp(PendingCall& pending_call, rpc::Code code, std::string_view why);

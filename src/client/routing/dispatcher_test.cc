@@ -49,6 +49,58 @@ TEST_F(DispatcherTest, ReadsWaitWhileASlowLinkBringsTheAnswersAheadOfThem) {
   EXPECT_EQ(Await(Get("k")), kOk);
 }
 
+// The link to each node carries a hundred writes a second, so the batch takes eight seconds.
+struct SlowBatchTest : DispatcherTest {
+  SlowBatchTest() {
+    EXPECT_EQ(Await(Put("k", "")), kOk);
+    script = [this](const Call& call) {
+      if (call.type != kWrite) return call.Serve();
+      Instant& free = free_at[call.node];
+      free = std::max(free, loop.now()) + 10ms;
+      After(free - loop.now(), [this, call] { on_arrival(call); });
+    };
+    for (int key = 0; key < 800; ++key) answers.push_back(&Put("k" + std::to_string(key), ""));
+  }
+
+  ptrdiff_t CountOf(Status::Code code) {
+    return std::ranges::count(answers, std::optional(code), &Answer::code);
+  }
+
+  std::function<void(const Call&)> on_arrival = &Call::Serve;
+  std::map<std::string, Instant> free_at;
+  std::vector<const Answer*> answers;
+};
+
+TEST_F(SlowBatchTest, WritesWaitWhileThoseAheadAreAnswered) {
+  loop.RunFor(9s);
+  EXPECT_EQ(CountOf(kOk), 800);
+}
+
+TEST_F(SlowBatchTest, AWriteThatIsTurnedAwayAfterItsWaitIsSentAgain) {
+  on_arrival = [refused = false](const Call& call) mutable {
+    call.key == "k300" && !std::exchange(refused, true) ? call.Fail(Code::kRetry) : call.Serve();
+  };
+  loop.RunFor(9s);
+  EXPECT_EQ(answers[300]->code, kOk);
+}
+
+TEST_F(SlowBatchTest, PatienceRunsFromTheLastAnswer) {
+  loop.RunFor(2s);
+  on_arrival = [](const Call& /*call*/) {};
+  loop.RunFor(5200ms);
+  EXPECT_NEAR(CountOf(kOk), 200, 2);
+  EXPECT_EQ(CountOf(kOk) + CountOf(Status::Code::kUnknown), 800);
+}
+
+TEST_F(SlowBatchTest, PatienceRunsOnceALaterWriteIsAnswered) {
+  on_arrival = [](const Call& call) {
+    if (call.key != "k100") call.Serve();
+  };
+  loop.RunFor(9s);
+  EXPECT_EQ(CountOf(kOk), 799);
+  EXPECT_NEAR(answers[100]->wait / 1ms, 6000, 200);
+}
+
 // The owner answers 50 writes a millisecond. Once it is 20 ms behind, it refuses all that it may.
 struct SheddingTest : DispatcherTest {
   SheddingTest() {
