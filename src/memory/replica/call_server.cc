@@ -138,6 +138,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
   });
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
+  node.summons_relay.ServeOn(loop, server_);
   server_.ShedUnderOverload(loop);
 }
 

@@ -17,6 +17,7 @@
 #include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
 #include "memory/replica/service.h"
+#include "memory/replica/summons_relay.h"
 #include "memory/store/engine.h"
 #include "protocol/pool/regions.h"
 #include "protocol/wire/continuity.h"
@@ -87,6 +88,7 @@ class Node {
   // Says that a put waits for the log that is kept for peers to be dropped.
   std::function<void()> hurry_job_scheduler = [] {};
   ImportShelf import_shelf;
+  SummonsRelay summons_relay;
   ReplicaSets replica_sets;
   std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.

@@ -40,6 +40,8 @@ enum class ReplicaCall : uint8_t {
   kReadClock = 24,
   kCountClears = 25,
   kRaiseLevel = 26,
+  kAttend = 30,
+  kSummon = 31,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than

@@ -27,6 +27,7 @@
 #include "protocol/wire/replica_calls.h"
 #include "protocol/wire/snapshot_number.h"
 #include "protocol/wire/standby_calls.h"
+#include "protocol/wire/summons_calls.h"
 #include "testing/fuzz/schema.h"
 
 namespace weir::fuzz {
@@ -52,7 +53,7 @@ Lines Messages() {
   schema.AddMessages<PreparePurge, Purge>();
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, CountClears,
                      Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile, FetchRows>();
-  schema.AddMessages<Cover, AwaitMoves>();
+  schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
   schema.AddMessages<LeaveMark>();
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});

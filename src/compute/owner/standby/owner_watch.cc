@@ -4,6 +4,7 @@
 
 #include "common/base/counter.h"
 #include "protocol/wire/replica_calls.h"
+#include "protocol/wire/summons_calls.h"
 
 #include "protocol/topology/votes.h"
 
@@ -37,6 +38,7 @@ void OwnerWatch::Serve(rpc::ReplyTo to, const wire::Cover& beat) {
   Owner& owner = owners_.try_emplace(beat.sender, *this).first->second;
   for (const RangeId id : beat.removed) owner.ranges.erase(id);
   for (const wire::CoveredRange& range : beat.added) owner.ranges[range.route.range.id] = range;
+  owner.sender = beat.sender;
   owner.last_beat = to;
   owner.unanswered.push_back(to);
   if (is_new || !busy || owner.unanswered.size() >= wire::Cover::kUnansweredMax) AnswerBeats(owner);
@@ -93,7 +95,10 @@ void OwnerWatch::Look(Owner& owner) {
   }
   std::erase_if(owner.untaken, [&](RangeId id) {
     const wire::CoveredRange& range = owner.ranges.at(id);
-    if (!MostHaveAnswered(range.route.range.replicas, *owner.suspected_at)) return false;
+    const std::vector<std::string>& replicas = range.route.range.replicas;
+    const auto hears_owner = [&](const auto& node) { return owner.heard_through.contains(node); };
+    if (Votes::Presumed(replicas).QuorumPasses(hears_owner)) return true;
+    if (!MostHaveAnswered(replicas, *owner.suspected_at)) return false;
     alarm_(range, Cause::kSilent);
     return true;
   });
@@ -104,6 +109,7 @@ void OwnerWatch::Suspect(Owner& owner) {
   suspicions.Add();
   owner.suspected_at = lane_.loop.now();
   owner.untaken.clear();
+  owner.heard_through.clear();
   std::set<std::string> replicas;
   for (const auto& [id, range] : owner.ranges) {
     owner.untaken.push_back(id);
@@ -112,7 +118,18 @@ void OwnerWatch::Suspect(Owner& owner) {
   // It is refused, having no handle, but any answer will do.
   for (const std::string& node : replicas) {
     lane_.PeerNamed(node).calls().Call(wire::Advance{}, [](const auto& /*result*/) {});
+    Summon(owner, node);
   }
+}
+
+void OwnerWatch::Summon(const Owner& owner, const std::string& node) {
+  const auto note = [this, node, sender = owner.sender,
+                     since = owner.suspected_at](const auto& result) {
+    const auto found = owners_.find(sender);
+    if (!result.ok() || found == owners_.end() || found->second.suspected_at != since) return;
+    found->second.heard_through.insert(node);
+  };
+  lane_.PeerNamed(node).calls().Call(wire::Summon{owner.ranges.begin()->second.route.owner}, note);
 }
 
 void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRange> stuck) {

@@ -12,7 +12,9 @@ namespace weir::owner {
 // ranges' replicas, and it takes a range only if most of them have answered and its own turns were
 // on time. Where beats are often late, as on an overloaded machine, it grows more patient.
 // So it does while it has little time to spare.
-// Likewise it takes a stuck range only if most replicas answer this lane promptly.
+// With the pings it summons the owner through those replicas. If that answers through most, only
+// the way between the two has failed, and the range stays.
+// It takes a stuck range only if most replicas answer this lane promptly.
 class OwnerWatch {
  public:
   enum class Cause : bool { kSilent, kStuck };
@@ -29,6 +31,7 @@ class OwnerWatch {
     explicit Owner(OwnerWatch& watch)
         : timer(watch.lane_.loop, [this, &watch] { watch.Look(*this); }) {}
 
+    uint64_t sender = 0;
     std::map<RangeId, wire::CoveredRange> ranges;
     Duration least_patience{};
     rpc::ReplyTo last_beat;
@@ -38,6 +41,7 @@ class OwnerWatch {
     // While it is suspected: since when, and the ranges that have had no alarm yet.
     std::optional<Instant> suspected_at;
     std::vector<RangeId> untaken;
+    std::set<std::string> heard_through;  // Memory nodes, since then.
     Instant look_due;
     // While it has stuck ranges: after when an answer of each of their replicas counts.
     std::map<std::string, Instant> asked_at;
@@ -50,6 +54,7 @@ class OwnerWatch {
   static void LookAt(Owner& owner, Instant time);
   void Look(Owner& owner);
   void Suspect(Owner& owner);
+  void Summon(const Owner& owner, const std::string& node);
   void HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRange> stuck);
   bool IsPrompt(Owner& owner, const std::string& node);
   bool MostHaveAnswered(const std::vector<std::string>& replicas, Instant since);

@@ -1,6 +1,7 @@
 #include "compute/owner/standby/standbys.h"
 
 #include "compute/owner/standby/choice.h"
+#include "protocol/wire/summons_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -14,6 +15,8 @@ constexpr uint32_t kProbationBeats = 32;
 constexpr Duration kHomeLifetime = 30s;
 constexpr size_t kRetryBytesMax = 2 * kMiB;
 constexpr size_t kStallCountMax = 64;
+// After an Attend has failed, as each does at a node of release 0.3.
+constexpr Duration kAttendancePause = 250ms;
 
 }  // namespace
 
@@ -135,6 +138,8 @@ void Standbys::Beat() {
     if (!standby.ranges.empty()) Send(standby);
     if (standby.caller.waiting() > 2 * wire::Cover::kUnansweredMax) SetAnswers(standby, false);
   }
+  if (!beat_at_) return;
+  for (auto& [name, peer] : lane_.peers) Attend(peer);
 }
 
 Duration Standbys::FindStuckRanges() {
@@ -188,6 +193,16 @@ void Standbys::SendChanges() {
   for (Standby& standby : standbys_) {
     if (!standby.changed.empty()) Send(standby);
   }
+}
+
+void Standbys::Attend(Peer& peer) {
+  Instant& next = next_attendances_[&peer];
+  if (lane_.loop.now() < next || !peer.calls().connected()) return;
+  next = Instant::max();
+  peer.calls().Call(wire::Attend{lane_.options.lane_id}, [this, &peer, &next](const auto& result) {
+    next = lane_.loop.now() + (result.ok() ? 0ns : kAttendancePause);
+    if (result.ok()) Attend(peer);
+  });
 }
 
 void Standbys::SetAnswers(Standby& standby, bool answers) {

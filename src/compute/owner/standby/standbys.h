@@ -77,6 +77,8 @@ class Standbys {
   Duration FindStuckRanges();
   void Send(Standby& standby);
   void SendChanges();
+  // Keeps a wire::Attend waiting at that memory node, if there is a connection.
+  void Attend(Peer& peer);
   void SetAnswers(Standby& standby, bool answers);
   void Review();
   void Assign(RangeId id, Range& range);
@@ -86,6 +88,7 @@ class Standbys {
   MoveFeed& feed_;
   std::list<Standby> standbys_;
   std::map<RangeId, Range> ranges_;
+  std::map<const Peer*, Instant> next_attendances_;
   uint32_t beats_left_ = 0;
   uint32_t probation_beats_left_ = 0;
   std::optional<Instant> beat_at_;  // Nothing while the lane is idle.

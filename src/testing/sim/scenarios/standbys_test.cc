@@ -79,6 +79,27 @@ TEST_P(Standby, KeepsStillIfTheOwnerMissesOnlyOneReplica) {
   EXPECT_EQ(TakeoverCount(), 0);
 }
 
+TEST_P(Standby, KeepsStillIfOnlyItIsCutOffFromTheOwner) {
+  for (const Duration length : {30ms, 200ms, 3000ms}) {
+    for (size_t index = 1; index < GetParam(); ++index) {
+      scene_.CutOff(owner(), scene_.compute(index), length);
+    }
+    WriteFor(length + 2s);
+  }
+  EXPECT_EQ(TakeoverCount(), 0);
+  Stall(owner(), 200ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 30);
+}
+
+TEST_P(Standby, HidesAnOwnerThatReachesNothingButOneReplica) {
+  for (size_t index = 1; index < GetParam(); ++index) {
+    scene_.CutOff(owner(), scene_.compute(index), 200ms);
+  }
+  for (const size_t index : {0, 1}) scene_.CutOff(owner(), scene_.memory(index), 200ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 30);
+  EXPECT_EQ(TakeoverCount(), 1);
+}
+
 TEST_P(Standby, KeepsStillIfMostReplicasStall) {
   for (Duration length = 10ms; length < 100ms; length += 7ms) {
     for (const size_t index : {0, 1}) Stall(scene_.memory(index), length);
