@@ -32,11 +32,11 @@ The first design was a log record, with the findings in the range's state. Every
 | A recovery took the latest copy even if it was disputed or outvoted. Its clones then agreed with it, which ended the dispute. | Of equally late copies it prefers an undisputed one. Otherwise it refuses and names the keys, which for an outvoted copy are all. The operator can bring another copy back, give this one up, or take it with `--accept-disputed-keys`. Keeping the keys unreadable instead would lose the many that are right, and no digest shows that a key was written since. |
 | A finding that came after a split missed the upper part. | A copy passes it on, as a dispute, to the copies that were split off it. |
 | Writing a disputed key ended the dispute also for open snapshots, which still read the old values. | The digest of disputed keys also covers each open snapshot's position. So the new value cannot be read until those snapshots end. A position in the stored finding would have spared that, but needed a new format. |
+| A long scan has no pin, so it could still reach the old value once the dispute had ended. A developer found that by reading, and the simulator showed it. | A copy whose dispute ends refuses all earlier positions that are not pinned, and the scan starts again. A checkpoint does not record that, so a copy that starts from one refuses the positions before it too. While keys are disputed, a comparison bars new pins of earlier positions. |
 
 ## What remains
 
 - A wrong copy answers until a comparison has reached those keys, which may take a scrub period.
-- One long scan without a lasting snapshot may still read the old value, if it began before the key was written and reaches it after the next comparison (read, not run).
 
 ## Tests
 

@@ -54,7 +54,7 @@ The rule also hides two older ones: seeds no longer fail without `bury-applies` 
 A lost checkpoint has the whole cluster read. While a cluster of three has a node down, left-over copies stay.
 We chose not to remember what the scrub or an import has read lately: it would save most of a move's reads, but the check would again trust files that may have been damaged since.
 
-**Limits.** The check comes before the freeing, so copies that are lost in between are not noticed. `Verify` reads sorted files, not checkpoints or the journal.
+**Limits.** The check comes before the freeing, so copies that are lost in between are not noticed. No order of steps avoids that: the same losses a moment after the freeing do the same harm.
 A split that a replica gets from its owner's stream is not checked, which matters only if the node has copied the upper range in that moment.
 A failed copy of a joined range stays until its node restarts.
 

@@ -362,7 +362,7 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
              interval->Intersect(contents.state().range.bounds) != *interval) {
     // Before the position is judged: a split takes the pins along with the keys.
     server_.Fail(to, Code::kElsewhere);
-  } else if (!contents.tree().Readable(at)) {
+  } else if (!contents.tree().Readable(at) || !contents.Trusts(at)) {
     server_.Fail(to, Code::kExpired, "the position is no longer kept");
   } else {
     return at;

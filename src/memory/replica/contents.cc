@@ -111,7 +111,9 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplie
         },
         [&](log::RangeState child) {
           std::unique_ptr<store::Tree> upper = tree_->Split(child.range.bounds.start);
-          on_split({std::move(child), std::move(upper)});
+          Contents contents(std::move(child), std::move(upper));
+          contents.DistrustBefore(trusted_from_);
+          on_split(std::move(contents));
         },
         [&] {
           tree_->Widen(state_.range.bounds.end, version);
@@ -125,6 +127,12 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplie
   unapplied_pins_.erase(unapplied_pins_.begin(), unapplied_pins_.lower_bound(applied()));
   tree_->Retain(RetentionOf(state_, progress_.floor, unapplied_pins_));
   return understood;
+}
+
+bool Contents::Trusts(Position at) const {
+  return at >= std::min(trusted_from_, applied()) ||
+         std::ranges::count(state_.pins, at, &log::Pin::position) > 0 ||
+         std::ranges::any_of(unapplied_pins_, [at](const auto& pin) { return pin.second == at; });
 }
 
 void Contents::DropEndedPins() {

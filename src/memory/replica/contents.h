@@ -37,6 +37,11 @@ class Contents {
   // Lets go of the pins that the log has ended, even if that is not committed: their time is up.
   void DropEndedPins();
 
+  // Rows before that position may have been disputed, and been written again since.
+  void DistrustBefore(Position position) { trusted_from_ = std::max(trusted_from_, position); }
+  // A pinned position is always trusted, as no dispute ends without a comparison there.
+  bool Trusts(Position at) const;
+
   // The state as it would be if the whole log were committed.
   std::optional<log::RangeState> StateAtEnd() const;
   // Just its range, seal and rank, which cost far less. It also tells where the last unapplied join
@@ -71,6 +76,7 @@ class Contents {
   std::unique_ptr<store::Tree> tree_;
   log::Progress progress_;
   Position last_join_end_ = 0;
+  Position trusted_from_ = 0;
   // What they pin, by the start of their records. A new owner's floor may pass a pin that has
   // committed, if a split has since taken it out of the range.
   std::map<Position, Position> unapplied_pins_;

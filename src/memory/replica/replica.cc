@@ -188,7 +188,10 @@ Contents Replica::Open(log::RangeState state, std::shared_ptr<const store::FileS
     lowered->retention.pins.resize(store::CountPinsBelow(files->retention, position));
     files = lowered;
   }
-  return {std::move(state), node_.engine->OpenTree(std::move(files), node_.seed ^ id_)};
+  Contents contents(std::move(state), node_.engine->OpenTree(std::move(files), node_.seed ^ id_));
+  // A checkpoint does not say whether a dispute ended before it.
+  contents.DistrustBefore(contents.applied());
+  return contents;
 }
 
 void Replica::Become(Contents contents, Standing standing) {

@@ -16,6 +16,7 @@ Counter outvoted("weir_replica_outvoted_total",
 void Replica::Judge(const Bounds& keys, Finding finding) {
   wire::Credence credence = credence_;
   if (finding == Finding::kConfirmed) {
+    if (contents_ && credence.Disputes(keys)) contents_->DistrustBefore(contents_->applied());
     credence.Settle(keys);
     if (CountConfirmed(keys)) credence.origins = {node_.environment.name};
     return SetCredence(std::move(credence));
@@ -87,6 +88,7 @@ void Replica::ReplayCredence(std::string_view bytes) {
   checkpoints_.CountChange();
   wire::Credence credence;
   if (!contents_ || !Decode(bytes, credence)) return;
+  if (!credence_.disputed.empty()) contents_->DistrustBefore(contents_->end());
   credence.outvoted = credence.outvoted || credence_.outvoted;
   credence_ = std::move(credence);
   if (credence_.outvoted) MarkForgetful();

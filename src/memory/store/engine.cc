@@ -133,6 +133,11 @@ class DiskEngine final : public Engine {
     return scrubbed;
   }
 
+  bool HasSoundCheckpoint(RangeId range) override {
+    const absl::StatusOr<io::TwinFile> file = LoadCheckpointFile(folder_.disk, range);
+    return file.ok() && !file->damaged;
+  }
+
   uint64_t disk_bytes() const override { return folder_.disk_bytes; }
   uint64_t memtable_heap_bytes() const override { return folder_.memtable_heap_bytes; }
 

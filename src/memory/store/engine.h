@@ -111,6 +111,9 @@ class Engine {
   // files that they name, round and round. After a restart it goes on from the last saved place.
   virtual Scrubbed ScrubNext(bool save_place) = 0;
 
+  // Blocks. Whether both copies of the range's checkpoint can be read from the disk.
+  virtual bool HasSoundCheckpoint(RangeId range) = 0;
+
   // Of sorted files, unfinished ones and those that wait to be removed too.
   virtual uint64_t disk_bytes() const = 0;
   // About what the indexes of memtables take, outside the arena.

@@ -21,11 +21,13 @@ class EndedPins {
   // The snapshot's stamp, if it has one here, is at or below `commit`.
   void Add(uint64_t snapshot, Position commit) {
     if (ended_.size() == kCountMax) {
-      forgotten_ = ended_.front().commit;
+      BarUpTo(ended_.front().commit);
       ended_.erase(ended_.begin());
     }
     ended_.push_back({snapshot, commit});
   }
+
+  void BarUpTo(Position position) { forgotten_ = std::max(forgotten_, position); }
 
   bool MayHaveEnded(uint64_t snapshot, wire::Stamp at) const {
     return at.epoch < first_epoch_ || at.position <= forgotten_ ||

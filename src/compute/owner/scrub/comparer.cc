@@ -131,6 +131,8 @@ void Comparer::Begin() {
       }
     }
   }
+  // The dispute may end without a look at any other position.
+  if (DisputedFrom("")) log_.floor().ended_pins().BarUpTo(comparison_.at - 1);
   for (const Follower& follower : log_.followers()) comparison_.unasked.push_back(&follower);
   log_.floor().BeginRead(comparison_.at);
   AskNextMember();

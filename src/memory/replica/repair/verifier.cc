@@ -10,6 +10,9 @@ using rpc::Code;
 constexpr size_t kJobCountMax = 4096;
 // A byte that is copied is read, sent, written and synced.
 constexpr uint64_t kReadsPerCopy = 4;
+constexpr Duration kFlushLookPeriod = 2ms;
+// Other checks may be waiting for their turn.
+constexpr Duration kFlushPatience = 2s;
 
 }  // namespace
 
@@ -28,30 +31,61 @@ void Verifier::BeginNextPaced() {
   auto latest = jobs_.end();
   for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
     if (job->request.urgent) continue;
-    if (job->check) return;
+    if (job->began) return;
     latest = job;
   }
   if (latest != jobs_.end()) Begin(latest);
 }
 
+io::Executor& Verifier::ExecutorOf(const Job& job) const {
+  const Environment& environment = context_.node.environment;
+  return job.request.urgent ? environment.flushers : environment.mergers;
+}
+
 void Verifier::Begin(Jobs::iterator job) {
+  job->began = context_.loop.now();
+  AwaitCheckpoint(job);
+}
+
+void Verifier::AwaitCheckpoint(Jobs::iterator job) {
   const Bounds& keys = job->request.keys;
-  if (Replica* replica = context_.node.Find(job->request.range)) {
-    const std::lock_guard lock(*replica);
-    Contents* contents = replica->contents();
-    if (contents != nullptr && replica->failure().empty() && replica->durable() &&
-        contents->state().range.bounds.Intersect(keys) == keys) {
-      job->check.emplace(*contents->tree().Files(), keys);
-    }
+  Replica* replica = context_.node.Find(job->request.range);
+  if (replica == nullptr) return End(job, Code::kRetry, "the range is unknown");
+  const std::lock_guard lock(*replica);
+  replica->Absorb();
+  Contents* contents = replica->contents();
+  if (contents == nullptr || !replica->failure().empty() || !replica->durable() ||
+      contents->state().range.bounds.Intersect(keys) != keys) {
+    return End(job, Code::kRetry, "it has no saved copy of those keys");
   }
-  job->check ? Step(job) : End(job, Code::kRetry, "it has no saved copy of those keys");
+  if (job->applied == 0) job->applied = contents->applied();
+  if (replica->FlushTo(job->applied) && replica->saved_position() >= job->applied) {
+    job->check.emplace(*contents->tree().Files(), keys);
+    return job->next_step.After(0s, [this, job] { ReadCheckpoint(job); });
+  }
+  if (context_.loop.now() - kFlushPatience > job->began) {
+    return End(job, Code::kRetry, "its flush has not ended");
+  }
+  job->next_step.After(kFlushLookPeriod, [this, job] { AwaitCheckpoint(job); });
+}
+
+void Verifier::ReadCheckpoint(Jobs::iterator job) {
+  Node& node = context_.node;
+  context_.offloader.Run(
+      ExecutorOf(*job), [&node, job] { return node.engine->HasSoundCheckpoint(job->request.range); },
+      [this, &node, job](bool sound) {
+        if (sound) return Step(job);
+        Replica& replica = node.Obtain(job->request.range);
+        const std::lock_guard lock(replica);
+        replica.SaveAgain();
+        End(job, Code::kDamaged, "its checkpoint is damaged");
+      });
 }
 
 void Verifier::Step(Jobs::iterator job) {
   if (job->check->done()) return AwaitJournal(job);
-  const Environment& environment = context_.node.environment;
   context_.offloader.Run(
-      job->request.urgent ? environment.flushers : environment.mergers,
+      ExecutorOf(*job),
       [job] { return job->check->Step(); },
       [this, job](const absl::StatusOr<uint64_t>& size) {
         if (!size.ok()) return End(job, Code::kDamaged, std::string(size.status().message()));

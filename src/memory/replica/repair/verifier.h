@@ -11,6 +11,9 @@ namespace weir::replica {
 
 // Answers wire::Verify on one loop. Urgent calls begin at once. The others take turns, at the pace
 // of copies and at low priority.
+//
+// It reads all that a restart would need for those keys: the checkpoint and its files. A flush comes
+// first, so that the journal is not among that.
 class Verifier {
  public:
   Verifier(JobContext& context, rpc::Server& server) : context_(context), server_(server) {}
@@ -24,16 +27,21 @@ class Verifier {
 
     const wire::Verify request;
     std::vector<rpc::ReplyTo> callers;
-    std::optional<store::FileCheck> check;  // From its beginning on.
+    std::optional<Instant> began;
+    Position applied = 0;  // At that time.
+    std::optional<store::FileCheck> check;
     StepTimer next_step;
   };
   using Jobs = std::list<Job>;
 
   void Begin(Jobs::iterator job);
+  void AwaitCheckpoint(Jobs::iterator job);
+  void ReadCheckpoint(Jobs::iterator job);
   void Step(Jobs::iterator job);
   void AwaitJournal(Jobs::iterator job);
   void End(Jobs::iterator job, rpc::Code code, std::string_view detail);
   void BeginNextPaced();
+  io::Executor& ExecutorOf(const Job& job) const;
 
   JobContext& context_;
   rpc::Server& server_;

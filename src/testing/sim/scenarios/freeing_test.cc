@@ -1,5 +1,6 @@
 // An old copy goes only once later copies of all its keys have been read, and then it does go.
 
+#include "memory/store/test_rig.h"
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -163,6 +164,41 @@ TEST_F(Scenario, AFormerMemberStaysWhileAKeyIsDamagedUnnoticedInAllMembers) {
   FlipBitAfter(scene, {1}, "the only");
   scene.Pass(10s);
   EXPECT_FALSE(HoldsAfterEviction(scene, 0));
+}
+
+// Of all files with that prefix, while the node runs.
+void Spoil(Scene& scene, size_t index, std::string_view prefix) {
+  size_t flip_count = 0;
+  for (const auto& disk : scene.memory(index).disks()) {
+    for (const std::vector<std::string> names = *disk->List(); const std::string& name : names) {
+      if (!name.starts_with(prefix)) continue;
+      const uint64_t size = *disk->Open(name).value()->Size();
+      for (uint64_t place = 8; place < size; place += 64, ++flip_count) {
+        disk->FlipBit(name, 8 * place);
+      }
+    }
+  }
+  ASSERT_GT(flip_count, 0);
+}
+
+TEST_F(Scenario, AFormerMemberGoesOnlyOnceTheMembersCouldRestartWithItsKeys) {
+  for (const bool is_journal : {true, false}) {
+    const char* prefix = is_journal ? "journal-" : "range-";
+    SCOPED_TRACE(prefix);
+    Scene scene(4);
+    PutAndFlush(scene, "a", "old");
+    if (is_journal) scene.Put("a", "new");
+    Reconfigure(scene, scene.first.range.id, kWithoutFirst);
+    for (const size_t index : {1, 2, 3}) Spoil(scene, index, prefix);
+    ASSERT_FALSE(HoldsAfterEviction(scene, 0));
+    for (const size_t index : {1, 2, 3}) scene.memory(index).Kill();
+    for (const size_t index : {1, 2, 3}) {
+      scene.memory(index).Start();
+      ASSERT_TRUE(scene.Holds(index, scene.first.range.id));
+      store::Tree& tree = scene.memory(index).service()->Find(1)->contents()->tree();
+      EXPECT_EQ(store::Answer(tree.Get("a", store::kNewest)).value(), is_journal ? "new" : "old");
+    }
+  }
 }
 
 TEST_F(Scenario, AFormerMemberStaysWhileAMemberIsAwayUnlessItsDiskIsShortOfRoom) {

@@ -100,6 +100,7 @@ class MemoryNode final : public Node {
   // Flips bits in one file, cuts it short or removes it.
   // A deleted journal file can fail a running node until it restarts, so that needs `plan_restart`.
   void DamageFile(absl::FunctionRef<bool()> plan_restart);
+  const Disks& disks() { return disks_; }
   // As a power cut could leave them now.
   Disks CopyDisks();
   Disks EmptyDisks() const;
