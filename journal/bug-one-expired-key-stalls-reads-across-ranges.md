@@ -1,6 +1,6 @@
 # One expired key stalls reads across ranges
 
-**Status: fixed for slow disks, and open for thousands of ranges on a starved machine.** An independent tester (a model) found it, on the core. It came with [the fix that shows a read's keys as of one time](bug-ranges-expire-apart.md).
+**Status: fixed for slow disks, and for the likely cause with thousands of ranges, which was not run again.** An independent tester (a model) found it, on the core. It came with [the fix that shows a read's keys as of one time](bug-ranges-expire-apart.md).
 
 A range held a key with 30 days to live, and another key had expired. Nothing wrote. With syncs of 20 to 30 ms, 8 of 9 snapshots across ranges got `BUSY`, and dumps took up to 17 s or failed.
 With 2,000 such ranges on two cores, 6 of 11 scans got `BUSY`.
@@ -11,12 +11,15 @@ With 2,000 such ranges on two cores, 6 of 11 scans got `BUSY`.
 | That commit took longer than a reader waits for a freeze. A reader chose a stop only after a whole freeze, so it never got to choose one. | Answers to a failed attempt count too, also late ones. If one shows that keys are expiring, the next attempt names a stop, and its freeze commits nothing. |
 | A stop lasts 200 ms. After that an idle range's timer moved its time on, before a slow reader had frozen all ranges. | The timer rests for 2 s after a reader has had the time logged. |
 
-The spans are not stored, so no format changed. A new owner starts with one span from the least deadline to the greatest, and its reads still wait for a commit. The other two fixes are for that case, and for keys that really expire all the time.
+At level 1 the spans are not stored. A new owner then starts with one span from the least deadline to the greatest, and its reads still wait for a commit. The other two fixes are for that case, and for keys that really expire all the time.
 
 A longer wait for the freeze was rejected by reading: it would hold the other ranges' writes, and their freezes end after 20 ms.
 
 **What remains.** The slow disks now open a snapshot in under 0.1 s. The 2,000 ranges still refused 3 of 8 scans, against none before a key had expired, on two cores that other tests shared. All three said that an owner did not answer.
-A second run, on a still busier machine, refused a scan before any key had expired, and was cut short. Its commonest epochs were 26 to 46. So the likely cause is that take-overs lose the spans; that was not traced. Storing them would change the format of the range's state, and was not tried.
+A second run, on a still busier machine, refused a scan before any key had expired, and was cut short. Its commonest epochs were 26 to 46. So the likely cause is that take-overs lose the spans; that was not traced.
+
+The spans are now part of the range's state, and are stored from level 2 on, so a new owner has them. Replicas thus look each deadline up too.
+A first attempt kept them in memory and only raised the stored lower bound. That needed no new format, but the state then depended on when a node had restarted. `ANewOwnerKnowsThatTheNextDeadlineIsFarOff` shows the fix.
 
 **Cost.** Each logged deadline is looked up among the spans. After a read across ranges, an idle range may log its next expiry a second later. Neither was measured.
 

@@ -231,6 +231,7 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   state.time = last.time;
   state.deadline_min = last.deadline_min;
   state.deadline_max = last.deadline_max;
+  state.deadlines = last.deadlines;
   return Contents(std::move(state), std::move(tree));
 }
 

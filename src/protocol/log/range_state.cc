@@ -62,6 +62,13 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   return true;
 }
 
+// Nodes that kept the spans only in memory may differ on them, so they begin anew.
+void RaiseLevel(RangeState& state, uint32_t level) {
+  if (level <= state.level) return;
+  state.level = level;
+  state.deadlines = {state.deadline_min, state.deadline_max};
+}
+
 // One that begins at the end of the log.
 FeedState::Stream NewStream(const RangeState& state) {
   return {state.history.end.checksum | 1, state.position()};
@@ -90,7 +97,7 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   state.feed.Join(join.feed, NewStream(state));
   bounds.end = join.end;
   state.end_epoch = join.end_epoch;
-  state.level = std::max(state.level, join.level);
+  RaiseLevel(state, join.level);
   state.retries.Merge(retries);
   on_join();
   for (Reader reader(join.rows); !reader.done();) {
@@ -106,7 +113,10 @@ bool ApplyTime(RangeState& state, std::string_view body) {
   Time record;
   if (!Decode(body, record) || record.time <= state.time) return false;
   state.time = record.time;
-  if (state.time >= state.deadline_max) state.deadline_min = state.deadline_max = 0;
+  if (state.time >= state.deadline_max) {
+    state.deadline_min = state.deadline_max = 0;
+    state.deadlines = {0, 0};
+  }
   return true;
 }
 
@@ -150,7 +160,12 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
       !reader(state.pins, state.end_epoch, state.sealed, state.reserved, flags) ||
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
-      (version >= 5 && !reader.done() && !reader(state.feed)) || !reader.done()) {
+      (version >= 5 && !reader.done() && !reader(state.feed))) {
+    return std::nullopt;
+  }
+  state.deadlines = {state.deadline_min, state.deadline_max};
+  if (!reader.done() && (state.level <= kFirstLevel || !reader(state.deadlines) ||
+                         !state.deadlines.AreValidUpTo(state.deadline_max) || !reader.done())) {
     return std::nullopt;
   }
   state.erased = (flags & kErasedFlag) != 0;
@@ -172,9 +187,10 @@ Epoch RangeState::SettledEpoch() const {
 
 std::string RangeState::Serialize() const {
   const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0);
+  const bool has_spans = level > kFirstLevel && deadlines.has_gaps();
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, flags, level, time, deadline_min, deadline_max) +
-         (feed.stream() != 0 ? Encoded(feed) : "");
+         (feed.stream() != 0 || has_spans ? Encoded(feed) : "") + (has_spans ? Encoded(deadlines) : "");
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -220,8 +236,10 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
     case Kind::kIdentity:
       return ApplyIdentity(*this, record.body());
     case Kind::kLevel: {
-      const uint32_t before = level;
-      return Decode(record.body(), level) && level >= before;
+      uint32_t next = 0;
+      if (!Decode(record.body(), next) || next < level) return false;
+      RaiseLevel(*this, next);
+      return true;
     }
     case Kind::kTime:
       return ApplyTime(*this, record.body());

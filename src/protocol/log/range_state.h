@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/log/deadline_spans.h"
 #include "protocol/log/history.h"
 #include "protocol/log/identities.h"
 #include "protocol/log/retry_table.h"
@@ -36,6 +37,8 @@ struct RangeState {
   UnixMs deadline_min = 0;
   UnixMs deadline_max = 0;
   FeedState feed;
+  // Finer than those bounds. They are stored only above the first level.
+  DeadlineSpans deadlines{0, 0};
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);
@@ -62,6 +65,7 @@ struct RangeState {
     deadline_min =
         deadline_max == 0 ? mutation.deadline : std::min(deadline_min, mutation.deadline);
     deadline_max = std::max(deadline_max, mutation.deadline);
+    deadlines.Add(mutation.deadline, time);
   }
 
   Votes votes() const { return {range.replicas, swapping}; }

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "compute/owner/expiry/deadline_spans.h"
 #include "compute/owner/expiry/replica_clocks.h"
 #include "compute/owner/expiry/time_stops.h"
 
@@ -59,7 +58,7 @@ class RangeTime {
   void GiveUpWaiters();
 
   void OnDeadlineLogged(UnixMs deadline) {
-    deadlines_.Add(deadline, log_.state().time);
+    if (deadline <= log_.state().time) return;
     if (!timer_.armed()) timer_.After(kPeriodMin);
   }
 
@@ -70,7 +69,7 @@ class RangeTime {
   using Step = absl::AnyInvocable<void(TimeSpan, Replicator::Waiter)>;
 
   // No value that is alive at the end of the log expires earlier. 0 if none has a deadline.
-  UnixMs NextDeadline() const { return deadlines_.FirstAfter(log_.state().time); }
+  UnixMs NextDeadline() const { return log_.state().deadlines.FirstAfter(log_.state().time); }
   // At the commit point, if keys should have expired by `due`.
   wire::ExpiryTimes TimesGiven(UnixMs due) const;
   bool LoggedTimeIsOld(TimeSpan now) const;
@@ -84,7 +83,6 @@ class RangeTime {
 
   Lane& lane_;
   Replicator& log_;
-  DeadlineSpans deadlines_{log_.state().deadline_min, log_.state().deadline_max};
   Position logged_at_ = 0;  // The end of the last time record.
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;

@@ -80,7 +80,7 @@ class ExpiryAcrossRanges : public Scenario {
     ASSERT_EQ(scene.Write({put}), Code::kOk);
   }
 
-  // The new owner knows only that the range's next deadline lies within 30 days.
+  // At level 1, the new owner knows only that the range's next deadline lies within 30 days.
   void ExpireOneKeyAndChangeOwner(const std::string& prefix) {
     PutExpiring(prefix + "fare", 720h);
     PutExpiring(prefix + "lock", 100ms);
@@ -206,6 +206,14 @@ TEST_F(ExpiryAcrossRanges, AFreezeLogsNothingWhileTheNextDeadlineIsFarOff) {
   EXPECT_GT(first.times.until, first.times.from + 719h / 1ms);
   scene.Pass(500ms);
   EXPECT_EQ(Freeze("a").times.from, first.times.from);
+}
+
+TEST_F(ExpiryAcrossRanges, ANewOwnerKnowsThatTheNextDeadlineIsFarOff) {
+  scene.compute().directory()->RaiseLevel(kKnownLevel);
+  scene.Pass(3s);
+  ExpireOneKeyAndChangeOwner("a");
+  const wire::ExpiryTimes times = Freeze("a").times;
+  EXPECT_GT(times.until, times.from + 719h / 1ms);
 }
 
 TEST_F(ExpiryAcrossRanges, AnIdleRangeStaysAtItsStopForASlowReader) {

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/base/codec.h"
 #include "common/base/types.h"
 
-namespace weir::owner {
+namespace weir::log {
 
 // A few spans of time that hold all of a range's deadlines. No key expires between them.
 class DeadlineSpans {
@@ -31,10 +32,22 @@ class DeadlineSpans {
     return span == spans_.end() ? 0 : std::max(span->first, time + 1);
   }
 
+  bool has_gaps() const { return spans_.size() > 1; }
+  // For those that were decoded. `last` is the range's last deadline.
+  bool AreValidUpTo(UnixMs last) const {
+    UnixMs end = 0;
+    for (const Span& span : spans_) {
+      if (span.first <= end || span.last < span.first) return false;
+      end = span.last;
+    }
+    return has_gaps() && spans_.size() <= kCountMax && end == last;
+  }
+
  private:
   struct Span {
     UnixMs first;
     UnixMs last;
+    WEIR_FIELDS(first, last)
   };
 
   static constexpr size_t kCountMax = 16;
@@ -56,6 +69,9 @@ class DeadlineSpans {
   }
 
   std::vector<Span> spans_;  // In order, and apart.
+
+ public:
+  WEIR_FIELDS(spans_)
 };
 
-}  // namespace weir::owner
+}  // namespace weir::log

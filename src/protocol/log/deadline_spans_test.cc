@@ -1,11 +1,11 @@
-#include "compute/owner/expiry/deadline_spans.h"
+#include "protocol/log/deadline_spans.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-namespace weir::owner {
+namespace weir::log {
 namespace {
 
 TEST(DeadlineSpans, SkipsToTheNextDeadline) {
@@ -39,4 +39,4 @@ TEST(DeadlineSpans, NeverSkipsADeadline) {
 }
 
 }  // namespace
-}  // namespace weir::owner
+}  // namespace weir::log
