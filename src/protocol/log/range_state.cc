@@ -190,7 +190,8 @@ std::string RangeState::Serialize() const {
   const bool has_spans = level > kFirstLevel && deadlines.has_gaps();
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, flags, level, time, deadline_min, deadline_max) +
-         (feed.stream() != 0 || has_spans ? Encoded(feed) : "") + (has_spans ? Encoded(deadlines) : "");
+         (feed.stream() != 0 || has_spans ? Encoded(feed) : "") +
+         (has_spans ? Encoded(deadlines) : "");
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {

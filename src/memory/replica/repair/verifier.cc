@@ -72,7 +72,8 @@ void Verifier::AwaitCheckpoint(Jobs::iterator job) {
 void Verifier::ReadCheckpoint(Jobs::iterator job) {
   Node& node = context_.node;
   context_.offloader.Run(
-      ExecutorOf(*job), [&node, job] { return node.engine->HasSoundCheckpoint(job->request.range); },
+      ExecutorOf(*job),
+      [&node, job] { return node.engine->HasSoundCheckpoint(job->request.range); },
       [this, &node, job](bool sound) {
         if (sound) return Step(job);
         Replica& replica = node.Obtain(job->request.range);
@@ -85,8 +86,7 @@ void Verifier::ReadCheckpoint(Jobs::iterator job) {
 void Verifier::Step(Jobs::iterator job) {
   if (job->check->done()) return AwaitJournal(job);
   context_.offloader.Run(
-      ExecutorOf(*job),
-      [job] { return job->check->Step(); },
+      ExecutorOf(*job), [job] { return job->check->Step(); },
       [this, job](const absl::StatusOr<uint64_t>& size) {
         if (!size.ok()) return End(job, Code::kDamaged, std::string(size.status().message()));
         if (job->request.urgent) return Step(job);

@@ -12,8 +12,8 @@ namespace weir::replica {
 // Answers wire::Verify on one loop. Urgent calls begin at once. The others take turns, at the pace
 // of copies and at low priority.
 //
-// It reads all that a restart would need for those keys: the checkpoint and its files. A flush comes
-// first, so that the journal is not among that.
+// It reads all that a restart would need for those keys: the checkpoint and its files. A flush
+// comes first, so that the journal is not among that.
 class Verifier {
  public:
   Verifier(JobContext& context, rpc::Server& server) : context_(context), server_(server) {}

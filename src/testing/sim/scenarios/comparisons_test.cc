@@ -224,6 +224,38 @@ TEST_F(Scenario, AKeyStaysDisputedWhileASnapshotShowsTheRowsThatDiffer) {
   EXPECT_EQ(scene.Get("key150"), "again");
 }
 
+TEST_F(Scenario, ALongScanDoesNotReachTheOldRowsOfAKeyWhoseDisputeHasEnded) {
+  Scene scene(WithSmallPages());
+  Fill(scene);
+  scene.StopCleanly(2);
+  Plant(scene, 1, "key150", "wrong");
+  scene.Pass(3 * kPeriod);
+  const wire::Stamp before = scene.Call(wire::Hold{.key = "key000"}).value().at;
+  const auto scan_other_keys_for = [&](Duration length) {
+    for (const Duration end = scene.now() + length; scene.now() < end; scene.Pass(300ms)) {
+      scene.Call(wire::Get{.key = "key000", .at = before});
+    }
+  };
+  const wire::Scan page{.interval = {"key150", ""}, .limit = 1, .at = before};
+  scene.Put("key150", "again");
+  scan_other_keys_for(12s);
+  ASSERT_EQ(scene.Get("key150"), "again");
+  EXPECT_FALSE(scene.Call(page));
+  EXPECT_FALSE(scene.Call(wire::Get{.key = "key150", .at = before}));
+  EXPECT_FALSE(scene.Call(wire::Pin{.at = before, .snapshot = 1, .ttl_ms = 1}));
+  // First from the journal, and then from a checkpoint.
+  for (int count = 0; count < 2; ++count) {
+    for (const size_t node : {0, 1}) {
+      scene.StopCleanly(node);
+      scene.memory(node).Start();
+      scan_other_keys_for(600ms);
+    }
+    ASSERT_EQ(scene.Get("key150"), "again");
+    EXPECT_FALSE(scene.Call(page));
+    scan_other_keys_for(2 * kPeriod);
+  }
+}
+
 TEST_F(Scenario, AFindingFromBeforeASplitReachesThePartsThatHaveItsKeys) {
   Scene scene(WithSmallPages());
   Fill(scene);

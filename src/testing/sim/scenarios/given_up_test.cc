@@ -205,6 +205,7 @@ TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsEnded) {
   for (const size_t index : {3, 4, 5}) scene.memory(index).Start();
   EXPECT_FALSE(scene.Take(upper));
   EXPECT_EQ(scene.Get("x"), "new");
+  scene.Pass(100ms);  // The later copies flush first.
   for (const size_t index : {3, 4, 5}) EXPECT_FALSE(scene.Holds(index, upper.range.id));
 }
 
