@@ -8,6 +8,8 @@
 
 **Fix.** Each share lists its own latest generations, and starts a new base if its last point lacks a file. At a stop it lists those of all shares, with the restore's code, so exit 0 means that the files are there.
 
+The first fix listed the files only while no base was being copied. An independent tester (a model) removed one just then, and the lag stayed at 0.
+
 **Cost.** The listing takes at most a hundredth of the recorder's time, by construction. A loss stays unnoticed for a hundred times as long as one listing takes, and at least 3 s.
 
-**Tests.** `test_a_running_backup_starts_a_new_base_if_a_file_goes`, and `BackupPoints.AListingReachesOnlyAsFarAsTheFiles`.
+**Tests.** `test_a_running_backup_starts_a_new_base_if_a_file_goes`, the test after it, and `BackupPoints.AListingReachesOnlyAsFarAsTheFiles`.

@@ -167,6 +167,21 @@ def test_a_running_backup_starts_a_new_base_if_a_file_goes(shared_cluster, tmp_p
     assert restored(cluster, tmp_path) == {b"key": b"value"}
 
 
+def test_a_backup_notices_a_missing_file_while_it_copies_a_base(shared_cluster, tmp_path):
+    cluster = emptied(shared_cluster)
+    write(cluster.redis(), filler(1))
+    backup = Backup(cluster, tmp_path, "--jobs=1")
+    with backup.running():
+        backup.next_point()
+    backup.start("--rate=1kB", "--base-period=1s")
+    try:
+        wait_until(lambda: backup.said("--base-period has passed"))
+        min(tmp_path.glob("keys-*/*/changes-*")).unlink()
+        wait_until(lambda: backup.said("files have gone"))
+    finally:
+        backup.kill()
+
+
 def test_a_share_announces_its_last_point_and_the_others_wait(shared_cluster, tmp_path):
     low = Backup(emptied(shared_cluster), tmp_path, "--end=m", name="low")
     high = Backup(shared_cluster, tmp_path, "--start=m", name="high")

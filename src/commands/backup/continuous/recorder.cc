@@ -66,16 +66,16 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
   for (Instant lingers_until = Instant::max();;) {
     const absl::StatusOr<BaseCopy::State> base = base_->state();
     WEIR_TRY(base.status());
-    if (base->whole_from != 0 && record_.point >= base->whole_from) {
-      WEIR_TRY(NoteWhole());
-      const absl::StatusOr<bool> has_lost = HasLostFiles();
-      WEIR_TRY(has_lost.status());
-      if (*has_lost) {
-        WEIR_TRY(StartAnew("some of the folder's files are missing"));
-        continue;
-      }
-      if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
+    const bool is_whole = base->whole_from != 0 && record_.point >= base->whole_from;
+    if (is_whole) WEIR_TRY(NoteWhole());
+    const absl::StatusOr<bool> has_lost = HasLostFiles();
+    WEIR_TRY(has_lost.status());
+    if (*has_lost) spdlog::warn("files have gone, so the latest points wait for a new base");
+    if (is_whole && *has_lost) {
+      WEIR_TRY(StartAnew("some of the folder's files are missing"));
+      continue;
     }
+    if (is_whole && !is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
     // Asked first, as one may save the point and end at any moment.
     const absl::StatusOr<bool> goes_on = has_saved_last() ? OtherSharesRun() : true;
     WEIR_TRY(goes_on.status());
@@ -204,7 +204,7 @@ void Recorder::NoteReach() {
 }
 
 std::string Recorder::BlameLaggard() const {
-  if (reach_.laggard.empty()) return "the record of its base is damaged or missing";
+  if (reach_.laggard.empty()) return "some of its files are damaged or missing";
   return fmt::format(
       "the backup of {} is behind, or has lost files. See that it runs, or remove its folder if it "
       "is not wanted",
