@@ -44,14 +44,14 @@ So it does not matter who has run longest, but who was running at a time that th
 - All members together may vouch for a gap, as after a stop of the whole cluster. Each speaks with the nearer of its two times, so one that has seen the leap objects, and one that was mended after its start does not.
 - Where there is no witness, the owner moves the known time on by its monotonic clock. A gap thus closes after as long as it is wide, which keeps the bound above.
 - A range with deadlines logs its time with the first of them, after each start of a replica, and every ten minutes. No stored format changed.
-- A reader's word that another range has reached a time also makes it known, unless a replica's clock denies it. Without that, one seed of 1,500 had ranges lag by different gaps, and a read across them was refused under right clocks.
+- A reader's word that another range has reached a time also makes it known, unless a replica's clock denies it or it is [over ten minutes ahead](bug-a-read-spreads-a-wrong-time.md). Without that, one seed of 1,500 had ranges lag by different gaps, and a read across them was refused under right clocks.
 
 **Cost.** Those records, which a feed shows as an `expire` that ends no key. After a stop of all replicas, keys are late while one stays away or has a slow clock.
-A range that has never logged a time, as one from 0.3 or one that got its deadlines by a join, needs all three replicas once before any key expires.
+A range that has never logged a time, as one that got its deadlines by a join, needs all three replicas once before any key expires.
 
 **What remains.** If all three start with clocks that are ahead, every clock agrees and none has seen a leap. After a stop of all, nothing tells that from a long stop. One by one, it is how an operator confirms a leap.
 A range without deadlines has no known time, and takes its owner's clock for it. If that is as wrong as two replicas that have just started, a first `EXAT` there is taken for passed.
-The owner's clock also stands in for a member that was declared lost. Otherwise two survivors would be late after each stop.
+The owner's clock also stands in for a member that was declared lost. Otherwise two survivors would be late after each stop. It stands in [below level 2](bug-amid-an-upgrade-keys-stop-expiring.md) too.
 Demanding all three there instead would let one slow clock refuse every range's first time to live.
 
 **Tests.** In `expiry_test.cc`, from `TwoNodesThatStartWithWrongClocksExpireNoKey` to `ASlowClockOnTheNodeThatHasRunLongestHoldsNoKeyBack`, and `OpenBugThreeNodesThatStartWithWrongClocksExpireKeys`. Also `clock_vote_test.cc` and `tests/test_wrong_clocks.py`.

@@ -145,8 +145,10 @@ void RangeTime::Approach(const wire::TimeStop& stop, Replicator::Waiter waiter) 
   WithClocks(std::move(waiter), [this, stop](TimeSpan now, Replicator::Waiter then) {
     TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
     if (entry == nullptr) return then(false);
-    // Another range is witness enough for a time that all who answer have reached.
-    if (stop.reached <= now.latest - now.disputed && clocks_.Learn(stop.reached)) {
+    // Another range is witness enough for a time that all who answer have reached. But it may have
+    // had only an owner's clock for it, so it is believed no further than logged times may differ.
+    const UnixMs credible = std::min(now.latest - now.disputed, now.earliest + kLoggedAgeMax);
+    if (stop.reached <= credible && clocks_.Learn(stop.reached)) {
       return Approach(stop, std::move(then));
     }
     if (stop.reached > now.earliest + kSkewMax) {

@@ -6,6 +6,8 @@ namespace {
 // Right clocks give a span as wide, by rounding alone.
 constexpr UnixMs kWidthUsual = 2;
 constexpr Duration kDelayPeriod = 3ms;
+// From here on, every owner logs the time after a replica has started.
+constexpr uint32_t kKeptTimeLevel = 2;
 
 }  // namespace
 
@@ -27,10 +29,12 @@ void ReplicaClocks::AskSince(Moment moment) {
 // limit, so its error alone expires no key.
 Duration ReplicaClocks::Known() const { return known_ + (lane_.loop.now() - known_at_); }
 
-// A range without deadlines has not kept its time, and has no key that a wrong one could end. A
-// lost member will never vouch for a time. In both cases the lane's wall clock stands in.
+// A range without deadlines has not kept its time, and has no key that a wrong one could end. Nor
+// has an owner of 0.3 kept it. A lost member will never vouch for a time. In these cases the lane's
+// wall clock stands in.
 ClockVote ReplicaClocks::NewVote() const {
-  const bool stands_in = log_.state().deadline_max == 0 || log_.CountLost() > 0;
+  const bool stands_in =
+      log_.state().deadline_max == 0 || log_.state().level < kKeptTimeLevel || log_.CountLost() > 0;
   const Duration presumed(stands_in ? lane_.loop.WallTime() : 0);
   return {log_.state().votes().needed(), std::max(Known(), presumed)};
 }

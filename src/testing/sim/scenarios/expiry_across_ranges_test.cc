@@ -173,6 +173,8 @@ TEST_F(ExpiryAcrossRanges, ClocksThatAreFarApartStopOnlyTheReadsThatWouldShowIt)
 }
 
 TEST_F(ExpiryAcrossRanges, RightClocksStopNoReadThoughOneRangeLacksAWitness) {
+  scene.compute().directory()->RaiseLevel(kKnownLevel);
+  scene.Pass(3s);
   WritePairs(0s);
   const Route lower = scene.Call(wire::Hold{.key = "a", .route_only = true}).value().route;
   const Route upper = scene.Call(wire::Hold{.key = "x", .route_only = true}).value().route;

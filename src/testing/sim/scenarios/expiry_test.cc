@@ -233,10 +233,16 @@ void ChangeOwner(Scene& scene) {
   ASSERT_TRUE(scene.Take(scene.first));
 }
 
+void FinishUpgrade(Scene& scene) {
+  scene.compute().directory()->RaiseLevel(kKnownLevel);
+  scene.Pass(3s);
+}
+
 TEST_F(Scenario, TwoNodesThatStartWithWrongClocksExpireNoKey) {
   for (const bool all_are_wrong : {false, true}) {
     SCOPED_TRACE(all_are_wrong);
     Scene scene(3);
+    FinishUpgrade(scene);
     ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
     if (all_are_wrong)
       scene.compute().host().wall_offset = scene.memory(2).host().wall_offset = 1000h;
@@ -270,8 +276,55 @@ TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
   EXPECT_EQ(scene.Get("k"), "v");
 }
 
+// The upper range logs the wrong time with its first deadline. Returns what is left of a key in the
+// lower range, with half the error to live, after a read of both.
+std::string AfterAReadBesideAWrongTime(std::chrono::milliseconds error) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  EXPECT_TRUE(scene.Call(wire::Split{"m"}));
+  EXPECT_EQ(scene.Write({Expiring("a", "v", error / 2)}), Code::kOk);
+  scene.compute().host().wall_offset = error;
+  RestartWithClocksOffBy(scene, {0, 1}, error);
+  EXPECT_EQ(scene.Write({Expiring("y", "v", 720h)}), Code::kOk);
+  scene.StopCleanly(2);
+  scene.Pass(2s);
+  EXPECT_EQ(scene.Get("a"), "v");
+  scene.UseClient(0, [](Store& store) {
+    store.MultiGet(std::vector<std::string_view>{"a", "z"},
+                   [](const Status& /*status*/, auto /*values*/) {});
+  });
+  scene.Pass(3s);
+  return scene.Get("a");
+}
+
+TEST_F(Scenario, AReadCarriesNoTimeThatIsFarAheadIntoAnotherRange) {
+  EXPECT_EQ(AfterAReadBesideAWrongTime(3h), "v");
+  EXPECT_EQ(AfterAReadBesideAWrongTime(11min), "v");
+}
+
+TEST_F(Scenario, OpenBugAReadCarriesATimeThatIsMinutesAheadIntoAnotherRange) {
+  const std::string value = AfterAReadBesideAWrongTime(8min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "v"), "no value");
+}
+
+// An owner of 0.3 logs no time while the replicas restart. Nor does a dead one.
+TEST_F(Scenario, AmidAnUpgradeKeysExpireThoughOneNodeIsAway) {
+  Scene scene(3);
+  ASSERT_EQ(scene.Write({Expiring("short", "v", 30s)}), Code::kOk);
+  ASSERT_EQ(scene.Write({Expiring("long", "v", 1h)}), Code::kOk);
+  scene.compute().Kill();
+  scene.Pass(1min);
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
+  scene.StopCleanly(2);
+  ChangeOwner(scene);
+  EXPECT_EQ(scene.Get("short"), "no value");
+  ExpectLifeOf(scene, 1s);
+  EXPECT_EQ(scene.Get("long"), "v");
+}
+
 // With a key whose deadline comes meanwhile, and one that outlives it.
 void StopAllForAMinute(Scene& scene) {
+  FinishUpgrade(scene);
   ASSERT_EQ(scene.Write({Expiring("short", "v", 30s)}), Code::kOk);
   ASSERT_EQ(scene.Write({Expiring("long", "v", 1h)}), Code::kOk);
   scene.Pass(100ms);
@@ -317,6 +370,7 @@ TEST_F(Scenario, ExpiryCatchesUpWithAStopThoughOneNodeStaysAway) {
 TEST_F(Scenario, ASlowClockOnTheNodeThatHasRunLongestHoldsNoKeyBack) {
   for (const bool has_deadlines : {false, true}) {
     Scene scene(3);
+    FinishUpgrade(scene);
     RestartWithClocksOffBy(scene, {0}, -1000h);
     if (has_deadlines) scene.WriteEach({Expiring("k", "v", 1h)});
     for (const size_t index : {1, 2}) {
