@@ -96,6 +96,10 @@ void LeaseHolder::Claim(const wire::Claim& claim) {
   loop_.Post([this, claim] { Broadcast(claim); });
 }
 
+void LeaseHolder::NoteReplicas(const Descriptor& range) {
+  loop_.Post([this, id = range.id, nodes = range.replicas] { replicas_[id] = nodes; });
+}
+
 void LeaseHolder::Announce(const Route& route) {
   loop_.Post([this, route] {
     Broadcast({route.range.id, route.owner.lane, route.epoch});

@@ -47,6 +47,8 @@ class LeaseHolder {
   using OnContact = std::function<void(const std::optional<Contact>&)>;
   void AwaitContact(io::Loop& lane, bool at_once, OnContact then);
   void Claim(const wire::Claim& claim);
+  // Of a claimed range that is not served yet. The claim is withheld while most are out of touch.
+  void NoteReplicas(const Descriptor& range);
   // Also tells every compute node.
   void Announce(const Route& route);
   // Counts this node as busy, and that memory node as in use, for kBusyTime.
@@ -152,7 +154,7 @@ class LeaseHolder {
   std::vector<LaneEntry> lanes_;
   std::map<std::string, Link> links_;
   Claims claims_;
-  std::map<RangeId, std::vector<std::string>> replicas_;    // Of the ranges that were announced.
+  std::map<RangeId, std::vector<std::string>> replicas_;    // As noted or announced.
   std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
   std::vector<wire::Claim> postponed_claims_;               // Only their replicas have heard.
   std::map<std::string, Instant> next_alarms_;              // By compute node.

@@ -11,6 +11,7 @@ constexpr Duration kLookPeriod = 250ms;
 
 StartWatch::StartWatch(Lane& lane, Replicator& log, Replicator::Listener& listener)
     : log_(log), listener_(listener), timer_(lane.loop, [this] { Look(); }) {
+  lane.lease_holder.NoteReplicas(log.range());
   timer_.After(kLookPeriod);
 }
 

@@ -43,5 +43,31 @@ TEST_F(Scenario, ATakeOverDoesWithoutTheOnlyHolderOfItsLogIfThatFreezes) {
   }
 }
 
+TEST_F(Scenario, ASuccessorThatLosesItsQuorumBeforeItServesGivesWay) {
+  Scene scene(3, /*ack_disk=*/true, /*compute_count=*/3);
+  scene.Put("x", "kept");
+  scene.Freeze(2, 0s, 1h);
+  scene.compute().Kill();
+  bool adopted = false;
+  scene.compute(1).set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
+    EXPECT_FALSE(log.serving());
+    if (std::exchange(adopted, true)) return;
+    scene.CutOffSecondCompute(1, 1h);
+    scene.HoldAnswersToSecondCompute(1, 1h);
+  });
+  scene.StartCompute(1);
+  scene.compute(1).directory()->Learn(scene.first);
+  scene.TellSecondCompute({scene.first.range, scene.first.epoch});
+  scene.Pass(100ms);
+  ASSERT_TRUE(adopted);
+
+  bool served = false;
+  scene.compute(2).set_watch(
+      [&](uint32_t /*lane*/, const owner::Replicator& log) { served = log.serving(); });
+  scene.StartCompute(2);
+  scene.Pass(3s);
+  EXPECT_TRUE(served);
+}
+
 }  // namespace
 }  // namespace weir::sim
