@@ -1,7 +1,9 @@
 // What becomes of an EXEC that was refused, or whose WATCH was.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "common/io/security/users.h"
 #include "proxy/resp/test_rig.h"
 
 namespace weir::resp {
@@ -105,8 +107,12 @@ struct RefusedExec : testing::Test {
   };
 
   Peer& Connect() {
-    rig.server = Server::Create(rig.loop, store, {.held_size_max = 4 * kMiB});
-    return rig.Connect();
+    Options options{.password = "default", .users = users};
+    options.held_size_max = 4 * kMiB;
+    rig.server = Server::Create(rig.loop, store, options);
+    Peer& client = rig.Connect();
+    rig.Ask(client, "AUTH default\n");
+    return client;
   }
 
   bool is_guarded(std::string_view commands, Status::Code answer) {
@@ -117,15 +123,17 @@ struct RefusedExec : testing::Test {
     return store.was_guarded;
   }
 
-  // Its second command is more than the lane can hold.
-  void AbortForMemory() {
+  // Its last command is more than the lane can hold.
+  void AbortForMemory(const std::string& before = "SET {g}cash 70\n") {
     std::vector<std::string> large = {"MSET"};
     for (int i = 0; i < 6; ++i) large.insert(large.end(), {"{g}log", std::string(kMiB, 'v')});
     is_guarded("WATCH {g}cash\n", kOk);
-    EXPECT_THAT(rig.Ask(peer, "MULTI\nSET {g}cash 70\n" + Encoding(large) + "EXEC\n"),
-                testing::ContainsRegex("QUEUED..-BUSY.*-EXECABORT"));
+    EXPECT_THAT(rig.Ask(peer, "MULTI\n" + before + Encoding(large) + "EXEC\n"),
+                testing::ContainsRegex(std::string(before.empty() ? "OK" : "QUEUED") +
+                                       "..-BUSY.*-EXECABORT"));
   }
 
+  const std::shared_ptr<io::Users> users = std::make_shared<io::Users>();
   CheckedStore store;
   Rig rig;
   Peer& peer = Connect();
@@ -140,6 +148,35 @@ TEST_F(RefusedExec, KeepsItsWatchesIfAQueuedCommandGotBusy) {
   EXPECT_TRUE(is_guarded(again + "\n", kBusy));
   EXPECT_TRUE(is_guarded(again + "\n", kOk));
   EXPECT_FALSE(is_guarded(again + "\n", kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemThroughOthersOfItsGroupAfterNoperm) {
+  for (const bool watches : {false, true}) {
+    const std::string forbidden = "MULTI\nSET {g}cash 70\nEXEC\n";
+    ASSERT_TRUE(users->Replace("user u on >p %R~{g}cash +@all").ok());
+    is_guarded("AUTH u p\nWATCH {g}cash\n", kOk);
+    ASSERT_THAT(rig.Ask(peer, forbidden), HasSubstr("-NOPERM"));
+    ASSERT_TRUE(users->Replace("user u on >p ~* +@all").ok());
+    if (watches) is_guarded("WATCH {g}log\n", kOk);
+    EXPECT_EQ(is_guarded("MULTI\nSET {g}log x\nEXEC\n", kOk), watches);
+    EXPECT_TRUE(is_guarded(forbidden, kOk));
+  }
+}
+
+TEST_F(RefusedExec, KeepsThemThroughOtherCommandsIfNoneOfItsOwnWasRead) {
+  AbortForMemory("");
+  EXPECT_FALSE(is_guarded("MULTI\nINCR {g}count\nEXEC\n", kOk));
+  is_guarded("WATCH {g}count\n", kOk);
+  is_guarded("MULTI\nINCR {g}count\nEXEC\n", kOk);
+  EXPECT_TRUE(is_guarded("MULTI\nMSET {g}log v\nEXEC\n", kOk));
+}
+
+// journal/bug-a-transaction-between-takes-a-kept-watch.md
+TEST_F(RefusedExec, OpenBugKeepsThemThroughOneThatDiffersOnlyInWhatWasNotRead) {
+  AbortForMemory("");
+  is_guarded("MULTI\nMSET {g}other v\nEXEC\n", kOk);
+  const bool kept = is_guarded("MULTI\nMSET {g}log v\nEXEC\n", kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
 }
 
 TEST_F(RefusedExec, EndsThemIfAQueuedCommandWasInvalid) {

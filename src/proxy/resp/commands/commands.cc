@@ -139,6 +139,9 @@ void Enqueue(const Command& command, const Call& call) {
   const std::vector<std::string_view> kept = plan.Keep(call.words);
   Request& request = call.request;
   command.run({call.session, kept, request});
+  // Also if it is not permitted: the transaction is then doomed, but a resend is known by these.
+  transaction.outline.Add(command.name);
+  plan.steps.insert(plan.steps.end(), request.plan.steps.begin(), request.plan.steps.end());
   if (call.session.login) CheckPermission(call);
   if (request.reply.view().starts_with('-')) return;
 
@@ -148,7 +151,6 @@ void Enqueue(const Command& command, const Call& call) {
     transaction.size += request.reply.size();
   } else {
     plan.parts.push_back(request.plan.parts.front());
-    plan.steps.insert(plan.steps.end(), request.plan.steps.begin(), request.plan.steps.end());
   }
   request.plan.Clear();
   request.reply.Clear();
@@ -204,6 +206,9 @@ void RefuseUnread(Session& session, std::string_view name, std::string_view erro
   if (Is(name, "exec") && session.transaction) {
     handlers::TakeWatches(session, *session.transaction, std::nullopt);
     session.transaction.reset();
+  } else if (session.transaction) {
+    const Command* command = FindCommand(name);
+    session.transaction->outline.AddUnread(command != nullptr ? command->name : "");
   }
   Refuse(session, error, request);
 }

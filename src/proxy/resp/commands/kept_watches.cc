@@ -25,9 +25,19 @@ bool IsSubsequence(std::span<const uint64_t> part, std::span<const uint64_t> who
 
 }  // namespace
 
-TransactionPrint::TransactionPrint(std::span<const Operation> steps, bool is_whole,
+void TransactionOutline::Add(std::string_view name) {
+  if (names) names = Hash(name, *names);
+}
+
+void TransactionOutline::AddUnread(std::string_view name) {
+  is_whole = false;
+  if (name.empty()) names.reset();
+  Add(name);
+}
+
+TransactionPrint::TransactionPrint(std::span<const Operation> steps, TransactionOutline outline,
                                    std::optional<std::span<const Operation>> conditions)
-    : is_whole_(is_whole) {
+    : outline_(outline) {
   Buffer scratch;
   steps_.reserve(steps.size());
   for (const Operation& step : steps) steps_.push_back(HashOf(step, scratch));
@@ -41,7 +51,8 @@ bool TransactionPrint::MayRepeat(const TransactionPrint& earlier,
                                  const WatchList& its_watches) const {
   if (conditions_.value_or(0) != 0 && earlier.conditions_ && conditions_ != earlier.conditions_)
     return false;
-  if (earlier.is_whole_) return steps_ == earlier.steps_;
+  if (earlier.outline_.is_whole) return steps_ == earlier.steps_;
+  if (earlier.outline_.names && outline_.names != earlier.outline_.names) return false;
   return group_ == Hash(its_watches.group()) && IsSubsequence(earlier.steps_, steps_);
 }
 

@@ -9,12 +9,21 @@
 
 namespace weir::resp {
 
+// Which commands a transaction has, as far as that is known even of those refused unread.
+struct TransactionOutline {
+  void Add(std::string_view name);
+  // The name is empty if not even that was read.
+  void AddUnread(std::string_view name);
+
+  bool is_whole = true;               // Otherwise some steps are missing.
+  std::optional<uint64_t> names = 0;  // Their hash, if all are known.
+};
+
 // What was seen of a transaction, by which it is known if it comes again.
 class TransactionPrint {
  public:
-  // Unless `is_whole`, some commands were refused, and their steps are missing. The conditions are
-  // those of its EXEC, and are not known if that was refused unread.
-  TransactionPrint(std::span<const Operation> steps, bool is_whole,
+  // The conditions are those of its EXEC, and are not known if that was refused unread.
+  TransactionPrint(std::span<const Operation> steps, TransactionOutline outline,
                    std::optional<std::span<const Operation>> conditions);
 
   // Not if it has conditions of its own, since a nil would then pass for a verdict on those.
@@ -26,7 +35,7 @@ class TransactionPrint {
   std::vector<uint64_t> steps_;
   uint64_t group_ = 0;
   std::optional<uint64_t> conditions_;  // The same for any order, and 0 for none.
-  bool is_whole_;
+  TransactionOutline outline_;
 };
 
 // The watches of a connection's transactions that were never judged. One that is sent again without

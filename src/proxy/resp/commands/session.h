@@ -18,6 +18,7 @@ struct Transaction {
   bool doomed = false;    // A command was refused, so EXEC will be.
   bool invalid = false;   // And it would be each time.
   bool answered = false;  // The reply to its MULTI is not held back.
+  TransactionOutline outline;
 };
 
 // What a connection's commands can change. They do so as they are parsed, not as they are answered.

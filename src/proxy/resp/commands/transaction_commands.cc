@@ -26,7 +26,7 @@ bool ParseConditions(Words rest, std::vector<Operation>& checks) {
 TransactionPrint PrintOf(const Transaction& transaction, std::optional<Words> conditions) {
   std::vector<Operation> checks;
   const bool are_known = conditions && ParseConditions(*conditions, checks);
-  return {transaction.plan.steps, /*is_whole=*/!transaction.doomed,
+  return {transaction.plan.steps, transaction.outline,
           are_known ? std::optional<std::span<const Operation>>(checks) : std::nullopt};
 }
 
