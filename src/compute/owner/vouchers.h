@@ -10,25 +10,30 @@ class Vouchers {
   explicit Vouchers(Lane& lane) : lane_(lane) {}
 
   void Serve(rpc::ReplyTo to, const wire::Vouch& request) {
-    if (waiting_count_ == kWaitingCountMax) {
-      return lane_.server.Fail(to, rpc::Code::kBusy, "too many proxies are waiting for a lease");
-    }
-    ++waiting_count_;
-    auto answer = [this, to, asked = lane_.loop.ExactNow()](const auto& contact) {
-      --waiting_count_;
-      Answer(to, asked, contact);
-    };
-    lane_.lease_holder.AwaitContact(lane_.loop, request.at_once, lifetime_.Guard(answer));
+    AwaitContact(to, lane_.loop.ExactNow(), request.at_once);
   }
 
  private:
   static constexpr size_t kWaitingCountMax = 4096;
 
+  void AwaitContact(rpc::ReplyTo to, Instant asked, bool at_once) {
+    if (waiting_count_ == kWaitingCountMax) {
+      return lane_.server.Fail(to, rpc::Code::kBusy, "too many proxies are waiting for a lease");
+    }
+    ++waiting_count_;
+    auto answer = [this, to, asked](const auto& contact) {
+      --waiting_count_;
+      Answer(to, asked, contact);
+    };
+    lane_.lease_holder.AwaitContact(lane_.loop, at_once, lifetime_.Guard(answer));
+  }
+
   // The proxy may share this machine, and must not take a clock that stood still for a witness.
   void Answer(rpc::ReplyTo to, Instant asked, const std::optional<lease::Contact>& contact) {
     if (!contact || asked < lane_.lease_holder.lease_periods().confirmed())
       return lane_.server.Reply(to, ReplyFor(asked, contact));
-    lane_.pause_gate.Hold({to, kKiB, [=, this] { Answer(to, asked, contact); }});
+    // By then this contact is a round trip older, which would come off the proxy's lease.
+    lane_.pause_gate.Hold({to, kKiB, [=, this] { AwaitContact(to, asked, /*at_once=*/true); }});
   }
 
   wire::Vouch::Reply ReplyFor(Instant asked, const std::optional<lease::Contact>& contact) const {
