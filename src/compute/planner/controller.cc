@@ -179,7 +179,9 @@ void Controller::Decide(const Survey& survey) {
     reach_ = Reach(options_.replace_after);
   }
   const Instant began = Now();
-  Plan plan = planner_->Decide(thread_.loop().now(), *state, survey);
+  const Instant etcd_heard_at =
+      membership_.revision() != 0 ? membership_.renewal_began() : Instant::min();
+  Plan plan = planner_->Decide(thread_.loop().now(), *state, survey, etcd_heard_at);
   const Duration rest = plan.quiet ? std::min(kRestFactor * (Now() - began), kIdlePause) : 0s;
   const int64_t range_count = plan.quiet ? std::ssize(state->routes) : 0;
   inventories_rest_until_ = took_inventories_at_ + range_count * kInventoryPausePerRange;

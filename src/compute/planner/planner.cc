@@ -82,6 +82,10 @@ bool IsOrphan(const ClusterState& state, const Survey& survey, const RangeView& 
          !state.leases.contains(owner->lane_id.node);
 }
 
+bool LacksCopy(const RangeView& view) {
+  return view.served == nullptr || view.served->caught_up.size() < kReplicaCount;
+}
+
 // Of the moves by calmer rates, those off a lane that the present rates would relieve too.
 std::vector<LaneBalancer::Move> Seconded(const ClusterView& cluster_view,
                                          const std::vector<LaneBalancer::Move>& present,
@@ -134,6 +138,7 @@ struct Planner::Look {
   }
 
   Instant now;
+  Instant etcd_heard_at;
   const ClusterState& state;
   const Survey& survey;
   const SlowNodes& slow_nodes;
@@ -145,9 +150,10 @@ struct Planner::Look {
   Plan plan;
 };
 
-Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey) {
+Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey,
+                     Instant etcd_heard_at) {
   slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
-  Look look{now, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
+  Look look{now, etcd_heard_at, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
     look.lane_numbers[{lane.lane_id.node, lane.lane_id.lane}] = look.lanes.size();
@@ -207,6 +213,8 @@ void Planner::UpdatePaces(const Look& look) {
       pace.route = view.route;
       pace.busy_until = {};
     }
+    pace.lacks_copy_since =
+        LacksCopy(view) ? std::min(pace.lacks_copy_since, look.now) : Instant::max();
     pace.looks_unowned = IsOrphan(look.state, look.survey, view) ? pace.looks_unowned + 1 : 0;
   }
 }
@@ -291,10 +299,17 @@ void Planner::ReturnRanges(Look& look) {
   }
 }
 
+// With neither, a move or a split cannot commit, and closes the range for reads too. The two may
+// have failed together, so etcd must have answered since the copy went.
+bool Planner::HasThirdCopyOrEtcd(const Look& look, const RangeView& view) const {
+  return !LacksCopy(view) || look.etcd_heard_at >= paces_.at(view.id()).lacks_copy_since;
+}
+
 // Without a quorum, a take-over would not finish.
 bool Planner::CanMove(const Look& look, const RangeView& view) const {
   return view.served && (view.IsWhole() || view.votes().IsQuorum(view.served->caught_up)) &&
-         view.takers.empty() && look.now >= paces_.at(view.id()).busy_until;
+         HasThirdCopyOrEtcd(look, view) && view.takers.empty() &&
+         look.now >= paces_.at(view.id()).busy_until;
 }
 
 bool Planner::IsGreeted(const Look& look, const LaneId& lane_id) const {
@@ -334,7 +349,7 @@ void Planner::SplitRanges(Look& look) {
     if (look.now < busy_until || !view.takers.empty()) {
       ++step_count;
     } else if (view.served != nullptr && !look.IsDrained(view.route.owner) &&
-               (IsOversized(look, view) || IsHot(look, view))) {
+               (IsOversized(look, view) || IsHot(look, view)) && HasThirdCopyOrEtcd(look, view)) {
       candidates.emplace(busy_until, &view);
     }
   }

@@ -79,7 +79,9 @@ class Planner {
         repairs_(options.replace_after),
         replica_balancer_(options.range_size, options.fixed_replicas) {}
 
-  Plan Decide(Instant now, const ClusterState& state, const Survey& survey);
+  // `etcd_heard_at` is when the latest call to etcd began, or Instant::min() if that failed.
+  Plan Decide(Instant now, const ClusterState& state, const Survey& survey,
+              Instant etcd_heard_at = Instant::max());
 
  private:
   // What keeps the steps on one range apart.
@@ -90,6 +92,7 @@ class Planner {
     Instant reshaped_at;
     Instant owned_since;
     Instant moved_at = Instant::min();
+    Instant lacks_copy_since = Instant::max();
     int looks_unowned = 0;
   };
   struct Look;
@@ -101,6 +104,7 @@ class Planner {
   void Found(Look& look);
   void AdoptOrphans(Look& look);
   void ReturnRanges(Look& look);
+  bool HasThirdCopyOrEtcd(const Look& look, const RangeView& view) const;
   bool CanMove(const Look& look, const RangeView& view) const;
   bool IsGreeted(const Look& look, const LaneId& lane_id) const;
   void SplitRanges(Look& look);

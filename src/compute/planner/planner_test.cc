@@ -94,6 +94,32 @@ TEST(Planner, DeadOwnerLosesItsRangesWithoutEtcd) {
   EXPECT_EQ(trial.CountByNode()["c0"], 4);
 }
 
+TEST(Planner, MovesNoRangeThatLacksACopyUntilEtcdHasAnsweredSince) {
+  Trial trial(2, 1);
+  trial.Form(4);
+  trial.silent = trial.lagging = {"m2"};
+  trial.etcd_heard_until = trial.now;
+  trial.Run(10s);
+  EXPECT_EQ(trial.take_count, 0);
+  trial.etcd_heard_until = Instant::max();
+  trial.Run(10s);
+  EXPECT_EQ(trial.CountByNode()["c1"], 2);
+}
+
+TEST(Planner, WithoutEtcdSplitsOnlyRangesThatHaveThreeCopies) {
+  for (const uint64_t bytes : {uint64_t{0}, 2 * kRangeSize}) {
+    Trial trial(2, 1);
+    trial.Form().At("").bytes = bytes;
+    trial.silent = trial.lagging = {"m2"};
+    trial.etcd_heard_until = Instant::min();
+    trial.Run(5s, [&] { return trial.Uniform(); });
+    EXPECT_EQ(trial.ranges.size(), 1);
+    trial.silent = trial.lagging = {};
+    trial.Run(5s, [&] { return trial.Uniform(); });
+    EXPECT_GT(trial.ranges.size(), 1);
+  }
+}
+
 TEST(Planner, AdoptsTheUpperPartOfAnUnfinishedSplit) {
   Trial trial(1, 1);
   TestCluster::Range& upper = trial.Form().Split("m");

@@ -17,7 +17,7 @@ struct Trial : TestCluster {
 
   Plan Look() {
     now += kLookPause;
-    Plan plan = planner.Decide(now, state, TakeSurvey());
+    Plan plan = planner.Decide(now, state, TakeSurvey(), std::min(now, etcd_heard_until));
     Obey(plan);
     take_count += plan.takes.size();
     return plan;
@@ -103,6 +103,7 @@ struct Trial : TestCluster {
 
   Planner planner{{.range_size = kRangeSize, .seed = 1}};
   Instant now = Instant() + 1h;
+  Instant etcd_heard_until = Instant::max();
   size_t take_count = 0;
   uint64_t bytes_per_operation = 0;
   std::mt19937_64 random{1};
