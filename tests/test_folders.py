@@ -85,18 +85,18 @@ def test_a_half_that_was_copied_while_the_node_ran_is_refused(cluster, tmp_path,
     shutil.copytree(data / half, tmp_path / "left-over")
     cluster.kill("memory-0", signal.SIGCONT)
 
-    def marked_end():
+    def superblock():
         write(cluster.patient(), rows)
-        return marks(cluster)["memory-0"]["durable_end"]
+        return (data / "journal/node-identity").read_bytes()
 
     rows = dict.fromkeys(rows, b"new")
     if end == "stop":
         write(cluster.patient(), rows)
         cluster.wait_healthy()
     else:
-        for _ in range(2):  # The first mark may have been under way.
-            last = marked_end()
-            wait_until(lambda: marked_end() > last)
+        for _ in range(2):  # Once the second renewal shows, the first is complete.
+            last = superblock()
+            wait_until(lambda: superblock() != last)
     cluster.kill("memory-0", signal.SIGTERM if end == "stop" else signal.SIGKILL)
 
     shutil.move(data / half, tmp_path / "current")
