@@ -63,3 +63,14 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 
 I added a split to `test_without_the_third_copy_and_etcd_writes_are_refused_and_reads_go_on`. Of 20 runs, 18 passed, one refused a `GET` for 60 s, and one was stuck when I stopped it.
 In both, the planner tried to move the range "to even out the lanes" a second after etcd and a memory node had died. Such a range gets no new owner, so a move that nothing called for seems to have ended its reads.
+
+## The last changes of 0.4.0
+
+Another independent reviewer (a model) read these.
+
+| Test | Verdict |
+| --- | --- |
+| The copied half in `test_folders.py`, and `given_up_test.cc` | Outdated. The checks are the same, and each waits a little longer. |
+| The cut-off majority in `test_open_recover.py` | It once failed to show its bug, and was then marked as a race. **That was looser.** The mark is strict again, and the cluster has one lane until the cut, so that the owner stays. |
+| The cut-off standby in `test_partial_links.py` | Its lease of 2 s is looser. The default lease now has a test that may fail. |
+| Six scenarios of expiry that first go to level 2 | Five were outdated. The sixth stepped round a loss at level 1, which now has a scenario that is expected to fail. |

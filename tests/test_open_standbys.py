@@ -5,10 +5,19 @@ from concurrent.futures import ThreadPoolExecutor
 from conftest import managed_cluster
 from network import Network
 from open_bugs import open_bug, promise
-from test_partial_links import failures
+from test_partial_links import failures, failures_beside_a_cut_off_standby
 from test_promises import in_own_process
 from test_zones import PREFIXES, split
 from waiting import wait_until
+
+
+def cut_a_standby_off(folder):
+    promise(not (errors := failures_beside_a_cut_off_standby(folder, {})), errors)
+
+
+@open_bug("a cut-off standby takes the ranges of an owner that needs 7.5 ms to answer", race=True)
+def test_a_healthy_owner_outlasts_a_cut_off_standby_at_the_default_lease(tmp_path):
+    in_own_process(cut_a_standby_off, tmp_path)
 
 
 def lose_large_packets(folder):

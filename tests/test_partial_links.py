@@ -23,14 +23,18 @@ def failures(cluster, key, seconds):
     return errors
 
 
-def cut_a_standby_off(folder):
+def failures_beside_a_cut_off_standby(folder, lease):
     network = Network()
     with managed_cluster(folder / "cluster") as cluster:
-        cluster.up(compute_lanes=1, **LEASE)
+        cluster.up(compute_lanes=1, **lease)
         cluster.run("move", "key", "compute-0")
         failures(cluster, "key", 1)
         network.cut([cluster.node("compute-1")], [cluster.node("compute-0"), CLIENTS])
-        assert not failures(cluster, "key", 3)
+        return failures(cluster, "key", 3)
+
+
+def cut_a_standby_off(folder):
+    assert not failures_beside_a_cut_off_standby(folder, LEASE)
 
 
 def test_a_healthy_owner_serves_on_while_its_standby_is_cut_off(tmp_path):

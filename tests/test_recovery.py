@@ -132,16 +132,17 @@ def recover_during_a_partition(folder, spare_is_known):
     network = Network()
     old_side = ("compute-0", "memory-0", "memory-1")
     with managed_cluster(folder / "cluster") as cluster:
-        cluster.up(compute_args=FIXED)
+        # With one lane in all, the range cannot change its owner before the cut.
+        cluster.up(compute=1, compute_lanes=1, compute_args=FIXED)
         write(cluster.redis(), ROWS)
         if spare_is_known:
             cluster.run("local", "add", "memory")
-        cluster.run("move", "a", "compute-0")
         cluster.wait_healthy()
         network.cut(nodes(cluster, *old_side), cluster.nodes("etcd"))
         # This test is both the operator, who cannot reach the old side, and a client there.
         for name in old_side:
             cluster.kill(name, signal.SIGSTOP)
+        cluster.run("local", "add", "compute")
         if not spare_is_known:
             cluster.run("local", "add", "memory")
         network.cut(nodes(cluster, *old_side),

@@ -262,6 +262,18 @@ TEST_F(Scenario, TwoNodesThatStartWithWrongClocksExpireNoKey) {
   }
 }
 
+TEST_F(Scenario, OpenBugBelowLevel2TheyDoIfAllClocksAreWrong) {
+  Scene scene(3);
+  ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
+  scene.compute().host().wall_offset = scene.memory(2).host().wall_offset = 1000h;
+  RestartWithClocksOffBy(scene, {0, 1}, 1000h);
+  scene.StopCleanly(2);
+  ChangeOwner(scene);
+  scene.Pass(20s);
+  const bool is_kept = scene.Get("k") == "v";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
 TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
   Scene scene(3);
   ASSERT_TRUE(scene.Call(wire::Split{"m"}));
