@@ -6,6 +6,7 @@
 #include "common/base/lists.h"
 #include "protocol/log/removal_mark.h"
 #include "protocol/wire/digest_calls.h"
+#include "protocol/wire/mark_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -129,7 +130,7 @@ bool Reconfigurer::QuorumHasAppliedSet() {
   }
   const Instant now = lane_.loop.now();
   for (const Follower& follower : log_.followers()) {
-    if (!follower.member() || !follower.caught_up() || follower.written() < log_.urgent()) continue;
+    if (!follower.member() || !follower.caught_up() || follower.held() < log_.urgent()) continue;
     const std::string& name = follower.peer().name();
     if (now < next_apply_calls_[name]) continue;
     next_apply_calls_[name] = now + kApplyCallPause;
@@ -137,14 +138,28 @@ bool Reconfigurer::QuorumHasAppliedSet() {
         wire::Advance{follower.ticket(),
                       {.commit = std::min(follower.written(), log_.commit())},
                       log_.held_by_all()},
-        apply_calls_.Guard([this, name](const auto& result) {
-          if (!result.ok()) return;
-          next_apply_calls_[name] = Instant::max();
-          Step();
+        apply_calls_.Guard([this, &follower, ticket = follower.ticket()](const auto& result) {
+          if (result.ok()) OnSetApplied(follower, ticket);
         }));
   }
   step_timer_.Within(kApplyCallPause);
   return false;
+}
+
+// Two disks from before a member was added do not name it. The member that leaves may have been the
+// third copy of that record, so their marks must take its place.
+void Reconfigurer::OnSetApplied(const Follower& follower, const wire::Ticket& ticket) {
+  const auto count = [this, &follower] {
+    next_apply_calls_[follower.peer().name()] = Instant::max();
+    Step();
+  };
+  const bool one_leaves = log_.range().replicas.size() > wire::kReplicaCount;
+  if (!one_leaves || follower.marked() >= log_.urgent()) return count();
+  const auto on_answer = [count](const auto& result) {
+    // Release 0.3.0 cannot be asked.
+    if (result.ok() || result.code == rpc::Code::kUnsupported) count();
+  };
+  follower.peer().calls().Call(wire::LeaveMark{ticket}, apply_calls_.Guard(on_answer));
 }
 
 bool Reconfigurer::ChangeIfQuorate(std::vector<std::string> replicas, bool swapping) {

@@ -45,7 +45,9 @@ class Reconfigurer {
   bool KeepsPace(const Follower& learner);
   bool IsQuorate(const Votes& votes) const;
   // If that is not known it asks, and takes the next step on a yes.
+  // In a set of more than three, etcd must also have their marks.
   bool QuorumHasAppliedSet();
+  void OnSetApplied(const Follower& follower, const wire::Ticket& ticket);
   bool ChangeIfQuorate(std::vector<std::string> replicas, bool swapping = false);
   void OnEvictionNews(const std::string& node);
   void OnWriteOffNews(const std::string& node, uint64_t boot_id);

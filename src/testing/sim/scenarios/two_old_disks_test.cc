@@ -11,7 +11,7 @@ Backups CopyTwoDisks(Scene& scene) {
   return {scene.memory(0).CopyDisks(), scene.memory(1).CopyDisks()};
 }
 
-bool OpensOn(Scene& scene, Backups backups) {
+void RestartAllOn(Scene& scene, Backups backups) {
   scene.RestartComputeAndClient();
   for (const size_t index : {0, 1, 2}) {
     MemoryNode& node = scene.memory(index);
@@ -22,6 +22,10 @@ bool OpensOn(Scene& scene, Backups backups) {
     node.set_etcd_away(false);
     node.Start();
   }
+}
+
+bool OpensOn(Scene& scene, Backups backups) {
+  RestartAllOn(scene, std::move(backups));
   return scene.Take(scene.first);
 }
 
@@ -73,6 +77,34 @@ TEST_F(Scenario, ANewMemberIsNoThirdCopyOfTheRecordThatAddsIt) {
   scene.BeginPut("x", "new");
   scene.Pass(1s);
   EXPECT_EQ(scene.Get("x"), "old");
+}
+
+TEST_F(Scenario, TwoOldDisksAreNoticedIfTheMemberThatLeftIsLost) {
+  Scene scene(4);
+  scene.Put("x", "old");
+  scene.Pass(1s);
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  while (!scene.Votes(3, 1)) scene.Pass(10us);
+  Backups backups = CopyTwoDisks(scene);
+  scene.Pass(1s);
+  scene.Put("x", "new");
+  scene.memory(3).Kill();
+  RestartAllOn(scene, std::move(backups));
+  scene.memory(2).Kill();
+  scene.compute().directory()->SetLost("memory-2", true);
+  EXPECT_FALSE(scene.Take(scene.first));
+}
+
+TEST_F(Scenario, AMemberLeavesOnlyOnceEtcdIsBackAndWritesGoOn) {
+  Scene scene(4);
+  SetEtcdAway(scene, true);
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  scene.Pass(1s);
+  scene.Put("x", "new");
+  EXPECT_FALSE(scene.Call(wire::Evict{1, "memory-2"}));
+  SetEtcdAway(scene, false);
+  scene.Pass(1s);
+  EXPECT_TRUE(scene.Call(wire::Evict{1, "memory-2"}));
 }
 
 TEST_F(Scenario, TwoOldDisksLoseNothingIfEtcdWasAway) {
