@@ -86,7 +86,8 @@ void Window::FollowKeys(PendingReply& pending_reply) {
     }
   }
   for (const auto& [earlier, keys] : long_ones_) {
-    if (!earlier->settled() && Overlaps(keys, pending_reply)) predecessors.push_back(earlier->number);
+    if (!earlier->settled() && Overlaps(keys, pending_reply))
+      predecessors.push_back(earlier->number);
   }
 }
 
