@@ -12,7 +12,7 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 12;
+inline constexpr uint16_t kWireVersion = 13;
 // The oldest that this program still speaks.
 inline constexpr uint16_t kWireVersionMin = 11;
 
