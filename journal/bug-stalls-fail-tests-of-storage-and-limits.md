@@ -16,7 +16,7 @@ The bound in `test_a_block_that_many_ranges_share_takes_its_room_only_once` had 
 The status said up to 4.9 MiB, for two reasons:
 
 - It shows each range's largest copy, and nodes share their files out differently.
-- A part that needs every block of a shared file is left out when the claims on it are added up. So that file counts twice. This is not fixed.
+- A part that needs every block of a shared file is left out when the claims on it are added up. So that file counted twice. That [is fixed](bug-a-shared-file-counts-twice.md).
 
 The test now bounds each node's files by 4 MiB, and the status of one node's copies too.
 

@@ -413,6 +413,15 @@ TEST_F(TreeTest, WhatNoTreeUsesOfASharedFileIsGarbage) {
   EXPECT_EQ(ScanAll(*tree_)->size(), 8000);
 }
 
+TEST_F(TreeTest, AFileCountsOnceIfOneOfItsTreesNeedsEveryBlock) {
+  Fill(0, 10000, std::string(300, 'v'));
+  ReleaseHistory();
+  Flush(*tree_);
+  const auto whole = static_cast<double>(rig_.engine->disk_bytes());
+  const auto upper = tree_->Split(NumberedKey(9999));
+  EXPECT_NEAR(tree_->Stats().stored_bytes + upper->Stats().stored_bytes, whole, 0.01 * whole);
+}
+
 // Small rows under low keys, and 20 times their bytes in a few large values.
 class MixedTreeTest : public TreeTest {
  protected:

@@ -11,7 +11,7 @@ FileClaims::FileClaims(Folder& folder, const FileSet& files) : folder_(folder) {
       const uint64_t bytes = BytesInside(*file, bounds);
       inside_bytes_ += bytes;
       whole_bytes_ += file->ref().size();
-      if (bytes == file->ref().size()) continue;
+      if (bounds.Contains(file->first_key()) && bounds.Contains(file->last_key())) continue;
       file->claimed_bytes += bytes;
       partial_.push_back({file, bytes});
     }
