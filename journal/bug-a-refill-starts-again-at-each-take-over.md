@@ -15,9 +15,9 @@ A copy that no quorum waits for also turns another source down, up to ten times 
 
 **Result.** The tester's script now catches up after 53 s, with 505 MB fetched (one run, on a crowded machine). Without stalls it had taken 4 s.
 
-**What is left.** A new owner gives an empty member half a second to apply a split before it fills it. So a refill gets nowhere while no owner lasts that long.
-The scenario showed that with a take-over every 300 ms, and now has one a second, as in the tester's script.
+**A second cause.** A new owner gave every empty member half a second to apply a split before it filled it. So a refill got nowhere while no owner lasted that long.
+Only a member that is known to have kept its disk since the split now gets that time. The process test of this, which had failed in 12 runs of 20, then passed 10 of 10. A scenario has replaced it.
 
 **Cost.** The files of an abandoned copy take room for five more seconds. A refill whose source has frozen may turn to the other up to two seconds later. Neither was measured.
 
-**Tests.** `Scenario.ARefillGoesOnWhereATakeoverBrokeItOff`, which fails without the fix, and `Import.CopiesEachPieceOnceHoweverOftenItIsBegunAnew`.
+**Tests.** `Scenario.ARefillGoesOnWhereATakeoverBrokeItOff` and `AnEmptyCopyIsRefilledThoughNoOwnerLastsHalfASecond`, which fail without the fixes, and `Import.CopiesEachPieceOnceHoweverOftenItIsBegunAnew`.

@@ -19,7 +19,7 @@ constexpr Duration kBackoffMax = 200ms;
 constexpr Duration kPumpRetry = 2ms;
 constexpr Duration kMarkRetry = 50ms;
 constexpr Duration kSilentAfter = 250ms;
-// A replica that lacks a range this new is probably about to apply the split, which beats a copy.
+// A founder that lacks a range this new is probably about to apply the split, which beats a copy.
 constexpr Duration kSplitGrace = 500ms;
 
 constexpr size_t kBytesPendingMax = 4 * kMiB;
@@ -76,9 +76,11 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
     return;
   }
   const bool empty = fenced.standing == Standing::kEmpty;
-  if (member() && empty && log_.age() < kSplitGrace) return AttachLater();
-  // What it cannot know by itself it must hear first, or it would tell another owner otherwise.
   const Standing standing = Judge(fenced);
+  if (member() && empty && standing != Standing::kForgetful && log_.age() < kSplitGrace) {
+    return AttachLater();
+  }
+  // What it cannot know by itself it must hear first, or it would tell another owner otherwise.
   if (empty ? standing == Standing::kForgetful && !fenced.forgotten : standing != fenced.standing) {
     return Attach(standing);
   }

@@ -51,5 +51,17 @@ TEST_F(Scenario, ARefillGoesOnWhereATakeoverBrokeItOff) {
     ASSERT_EQ(scene.Get(std::to_string(key)), SlowRefill::ValueOf(key));
 }
 
+TEST_F(Scenario, AnEmptyCopyIsRefilledThoughNoOwnerLastsHalfASecond) {
+  SlowRefill scene;
+  Route route = scene.first;
+  for (int takeover_count = 0; !scene.Votes(2, 1); scene.Pass(300ms)) {
+    ASSERT_LT(++takeover_count, 200);
+    route = scene.Call(wire::Take{route.range, route.epoch + 1}).value();
+  }
+  scene.memory(0).Kill();
+  for (int key = 0; key < 300; ++key)
+    ASSERT_EQ(scene.Get(std::to_string(key)), SlowRefill::ValueOf(key));
+}
+
 }  // namespace
 }  // namespace weir::sim
