@@ -1,6 +1,7 @@
 """weir backup, and weir restore from its folder, on real clusters."""
 
 import os
+import re
 import time
 
 import pytest
@@ -96,6 +97,21 @@ def test_a_killed_base_and_a_killed_restore_carry_on(source, target, tmp_path):
     assert "--resume" in refusal(target.run("restore", tmp_path, check=False))
     target.run("restore", tmp_path, "--resume")
     assert not differences(everything(client), rows)
+
+
+def test_the_point_of_a_killed_restore_is_kept_until_it_is_resumed(source, target, tmp_path):
+    backup, client = Backup(source, tmp_path, "--base-period=1s"), emptied(target).patient()
+    with backup.running():
+        until = rfc3339(backup.next_point())
+    with running(target, "restore", tmp_path, "--until", until, "--rate=1kB"):
+        wait_until(lambda: client.execute_command("RANGE", "", "", "LIMIT", 1))
+    finished = len(re.findall("base is finished", backup.log.read_text()))
+    with backup.running("--keep=1s"):
+        wait_until(lambda: len(backup.said("base is finished")) >= finished + 3, timeout=120)
+        backup.next_point()
+        target.run("restore", tmp_path, "--until", until, "--resume")
+        wait_until(lambda: not last_point(tmp_path, "--until", until), timeout=120, pause=0.3)
+    assert not differences(everything(client), everything(source.redis()))
 
 
 def test_old_generations_are_dropped(source, target, tmp_path):

@@ -215,11 +215,13 @@ Summary Restore(const control::Access& access, const Options& options, WorkerPoo
 
   Restorer restorer(*target, options, worker_pool, *source, *contents);
   WEIR_TRY(options.resume ? restorer.Compare() : CheckEmpty(*target, options.keys, worker_pool));
+  source->BeginLoading(target->cluster_id);
   if (const absl::Status loaded = restorer.LoadThroughRecoveries(reader); !loaded.ok()) {
     return absl::AbortedError(
         fmt::format("{}. The cluster may hold part of the {}; to finish, run this again with {}",
                     std::string(loaded.message()), source->noun(), source->ResumeFlags()));
   }
+  source->EndLoading(target->cluster_id);
   const std::string summary =
       fmt::format("Restored {}, as of {}, from {} in {}", restorer.description(), source->time(),
                   source->name(), FormatDuration(Now() - began));

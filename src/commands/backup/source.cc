@@ -15,6 +15,11 @@ absl::StatusOr<Source> Source::Open(const Options& options, WorkerPool& worker_p
   if (options.path != "-" && std::filesystem::is_directory(options.path, absent)) {
     absl::StatusOr<Catalog> catalog = Catalog::Read(Folder(options.path, worker_pool));
     WEIR_TRY(catalog.status());
+    if (const auto point = options.until ? catalog->FindMistimed(options.keys, *options.until) : std::nullopt) {
+      spdlog::warn("the last point up to {} has the time {}, since a clock had been ahead",
+                   FormatTime(*options.until), FormatTime(*point));
+      source.until_ = *point;
+    }
     source.catalog_ = std::make_unique<Catalog>(*std::move(catalog));
     return source;
   }
@@ -28,7 +33,7 @@ absl::StatusOr<Source> Source::Open(const Options& options, WorkerPool& worker_p
 }
 
 absl::Status Source::CheckRestorable() const {
-  if (catalog_) return catalog_->CheckSettled(options_->keys, options_->until.value_or(kEndOfTime));
+  if (catalog_) return catalog_->CheckSettled(options_->keys, until_);
   if (dump_->is_on_disk()) return dump_->Blame(dump_->ReaderAt({}).Start().status());
   return dump_->Blame(absl::InvalidArgumentError(
       "a dump is checked to its end before any of it is loaded, so save it to a file first"));
@@ -46,9 +51,10 @@ absl::StatusOr<Contents> Source::Check() {
 absl::StatusOr<Contents> Source::CheckFolder() {
   while (true) {
     absl::StatusOr<Catalog::Plan> plan =
-        catalog_->PlanRestore(options_->keys, options_->until.value_or(kEndOfTime));
+        catalog_->PlanRestore(options_->keys, until_);
     WEIR_TRY(plan.status());
-    time_ = FormatTime(plan->point);
+    point_ = plan->point;
+    time_ = FormatTime(point_);
     Contents contents(std::move(plan->files), options_->keys, *worker_pool_);
     const absl::Status flaw = contents.Check("Checking the backup as of " + time_);
     WEIR_TRY(worker_pool_->status());
@@ -59,6 +65,21 @@ absl::StatusOr<Contents> Source::CheckFolder() {
     spdlog::warn("{}", std::string(flaw.message()));
     catalog_->Exclude(contents.bad_path(), flaw);
   }
+}
+
+// A restore needs no right to write to the folder.
+void Source::BeginLoading(const std::string& cluster_id) const {
+  if (dump_) return;
+  const absl::Status marked =
+      Folder(name(), *worker_pool_).Touch(names::Resume(cluster_id, options_->keys, point_));
+  if (marked.ok()) return;
+  spdlog::warn("{}; so if this is interrupted, --keep may drop its point before it is resumed",
+               std::string(marked.message()));
+}
+
+void Source::EndLoading(const std::string& cluster_id) const {
+  if (dump_) return;
+  Folder(name(), *worker_pool_).Remove(names::Resume(cluster_id, options_->keys, point_)).IgnoreError();
 }
 
 Summary Source::VerifyRest(const Contents& contents) const {

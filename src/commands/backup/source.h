@@ -21,22 +21,27 @@ class Source {
   const char* noun() const { return dump_ ? "dump" : "backup"; }
   // The rest is for after Check().
   const std::string& time() const { return time_; }
+  // Has a backup keep the point until EndLoading(), even if this process ends first.
+  void BeginLoading(const std::string& cluster_id) const;
+  void EndLoading(const std::string& cluster_id) const;
   std::string ResumeFlags() const { return dump_ ? "--resume" : "--resume --until " + time_; }
   // Without --until, it also reads the files of a backup's earlier points.
   Summary VerifyRest(const Contents& contents) const;
 
  private:
   Source(const Options& options, WorkerPool& worker_pool)
-      : options_(&options), worker_pool_(&worker_pool) {}
+      : options_(&options), worker_pool_(&worker_pool), until_(options.until.value_or(kEndOfTime)) {}
 
   absl::StatusOr<Contents> CheckFolder();
 
   const Options* options_;
   WorkerPool* worker_pool_;
+  UnixMs until_;  // Among the times that the points have.
   // Exactly one of these is set.
   std::shared_ptr<const InputFile> dump_;
   std::unique_ptr<Catalog> catalog_;
   std::string time_;
+  UnixMs point_ = 0;  // Of a folder.
 };
 
 }  // namespace weir::backup

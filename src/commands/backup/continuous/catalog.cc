@@ -240,6 +240,35 @@ std::optional<UnixMs> Catalog::LastPoint(const Bounds& keys, UnixMs until) const
   return *std::prev(later);
 }
 
+std::optional<UnixMs> Catalog::FindMistimed(const Bounds& keys, UnixMs time) const {
+  const auto is_near = [time](UnixMs one) { return one <= time && time - one <= kLossMax / 1ms; };
+  const std::vector<UnixMs> points = Points(keys);
+  if (std::ranges::any_of(points, is_near)) return std::nullopt;
+  // Such points are a millisecond apart, and a share may skip some.
+  std::map<UnixMs, std::string> files;
+  for (const Share& share : shares_) {
+    for (const auto& [from, next] : share.changes) {
+      if (next.to <= time || next.to - from >= 1s / 1ms) continue;
+      files[next.to] =
+          names::Changes(names::Generation(share.name, next.generation), {from, next.to});
+    }
+  }
+  const auto clock_of = [&](UnixMs point) -> UnixMs {
+    const auto file = files.find(point);
+    if (file == files.end()) return point;
+    // Before 0.4.1 this was when the file was begun, which may be long after its point.
+    const absl::StatusOr<Duration> stamp = folder_.ReadTime(file->second);
+    return stamp.ok() && *stamp % 1ms == 0ns ? *stamp / 1ms : 0;
+  };
+  std::vector<UnixMs> clocks(points.size());
+  std::ranges::transform(points, clocks.begin(), clock_of);
+  std::vector<UnixMs> found;
+  for (size_t index = 0; index + 1 < points.size(); ++index) {
+    if (is_near(clocks[index]) && time < clocks[index + 1]) found.push_back(points[index]);
+  }
+  return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
+}
+
 absl::StatusOr<Catalog::Plan> Catalog::PlanRestore(const Bounds& keys, UnixMs until) const {
   if (shares_.empty()) {
     return absl::InvalidArgumentError(folder_.path() + " is a folder that holds no backup");

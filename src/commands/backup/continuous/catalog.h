@@ -47,6 +47,9 @@ class Catalog {
 
   // In order.
   std::vector<UnixMs> Points(const Bounds& keys) const;
+  // A point that was taken at that time but has a later one, since a clock had been ahead. Nothing
+  // if another point has about that time, or if it is in any doubt.
+  std::optional<UnixMs> FindMistimed(const Bounds& keys, UnixMs time) const;
   // For the last point up to that time.
   absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;
   // Reads the files of all points that the plan leaves out. It also fails for a flaw that the plan

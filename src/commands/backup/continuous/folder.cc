@@ -77,6 +77,11 @@ std::string PointAfter(UnixMs previous) {
   return fmt::format("{}/after-{}", kPoints, Format(kTimeInName, previous));
 }
 
+std::string Resume(const std::string& cluster_id, const Bounds& keys, UnixMs point) {
+  return fmt::format("resume-{}_{:016x}", Format(kTimeInName, point),
+                     Hash(cluster_id + Encoded(keys)));
+}
+
 std::string Share(const Bounds& keys) { return fmt::format("keys-{:016x}", Hash(Encoded(keys))); }
 
 std::string Generation(const std::string& share, UnixMs start) {
@@ -97,6 +102,10 @@ bool IsShare(std::string_view name) {
 }
 
 std::optional<UnixMs> ParsePointAfter(std::string_view name) { return ParseName("after-", name); }
+
+std::optional<UnixMs> ParseResume(std::string_view name) {
+  return ParseName("resume-", name.substr(0, name.find('_')));
+}
 
 std::optional<UnixMs> ParseGeneration(std::string_view name) { return ParseName("", name); }
 
@@ -152,6 +161,13 @@ absl::StatusOr<std::vector<UnixMs>> Folder::ListTimes(
   return times;
 }
 
+absl::Status Folder::Touch(const std::string& name) const {
+  const std::filesystem::path path = path_ / name;
+  const io::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+  if (!file) return errno == EEXIST ? absl::OkStatus() : Failure("create", path);
+  return fsync(file.get()) == 0 ? absl::OkStatus() : Failure("sync", path);
+}
+
 absl::Status Folder::MakeFolder(const std::string& name) const {
   const std::filesystem::path path = path_ / name;
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return Failure("create", path);
@@ -186,12 +202,22 @@ absl::Status Folder::RemoveDrafts(const std::string& name) const {
 }
 
 absl::StatusOr<std::unique_ptr<BlockFile>> Folder::Create(const std::string& name,
-                                                          const std::string& place) const {
+                                                          const std::string& place, std::optional<UnixMs> stamp) const {
   auto output = OutputFile::Create(path_ / place, *worker_pool_);
   WEIR_TRY(output.status());
   auto file = std::make_unique<BlockFile>(*std::move(output), File(name).role);
-  WEIR_TRY(file->writer_.Start(std::chrono::system_clock::now().time_since_epoch() / 1ns));
+  const uint64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  WEIR_TRY(file->writer_.Start(stamp ? *stamp * (1ms / 1ns) : now));
   return file;
+}
+
+absl::StatusOr<Duration> Folder::ReadTime(const std::string& name) const {
+  const absl::StatusOr<InputFile> file =
+      InputFile::Open(path_ / name, *worker_pool_, File(name).role);
+  WEIR_TRY(file.status());
+  const absl::StatusOr<uint64_t> time = file->ReaderAt({}).Start();
+  WEIR_TRY(file->Blame(time.status()));
+  return 1ns * static_cast<int64_t>(*time);
 }
 
 // By a link, since NFS has no rename that refuses to replace.
@@ -207,7 +233,7 @@ absl::Status Folder::WriteOnce(const std::string& name, const std::string& draft
 
 absl::Status Folder::WriteBytes(const std::string& name, const std::string& place,
                                 std::string_view bytes) const {
-  const auto file = Create(name, place);
+  const auto file = Create(name, place, /*stamp=*/{});
   WEIR_TRY(file.status());
   for (size_t offset = 0; offset < bytes.size(); offset += kBlockSizeMax) {
     WEIR_TRY((*file)->Add(Pack(0, bytes.substr(offset, kBlockSizeMax))));

@@ -74,6 +74,8 @@ struct Span {
 };
 
 std::string PointAfter(UnixMs previous);
+// The mark of an unfinished restore of those keys into that cluster.
+std::string Resume(const std::string& cluster_id, const Bounds& keys, UnixMs point);
 std::string Share(const Bounds& keys);
 inline std::string Progress(const std::string& share) { return share + "/progress"; }
 inline std::string Ages(const std::string& share) { return share + "/ages"; }
@@ -86,6 +88,7 @@ std::string Changes(const std::string& generation, Span span);
 // These take the last part of a path.
 bool IsShare(std::string_view name);
 std::optional<UnixMs> ParsePointAfter(std::string_view name);
+std::optional<UnixMs> ParseResume(std::string_view name);
 std::optional<UnixMs> ParseGeneration(std::string_view name);
 std::optional<Span> ParseChanges(std::string_view name);
 
@@ -124,16 +127,21 @@ class Folder {
   // The times that `parse` finds in the names, in order.
   absl::StatusOr<std::vector<UnixMs>> ListTimes(
       const std::string& name, std::optional<UnixMs> (*parse)(std::string_view)) const;
-  // These two succeed if it is done already.
+  // These three succeed if it is done already.
+  absl::Status Touch(const std::string& name) const;  // Makes an empty file.
   absl::Status MakeFolder(const std::string& name) const;
   absl::Status Remove(const std::string& name) const;
   absl::Status Rename(const std::string& name, const std::string& new_name) const;
   // Of the files that a killed process was writing in that folder.
   absl::Status RemoveDrafts(const std::string& name) const;
 
-  absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name) const {
-    return Create(name, name);
+  // Its header has the time `stamp`, or else the present.
+  absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name,
+                                                    std::optional<UnixMs> stamp = {}) const {
+    return Create(name, name, stamp);
   }
+  // The time in its header, since 1970.
+  absl::StatusOr<Duration> ReadTime(const std::string& name) const;
 
   template <class Record>
   absl::Status Write(const std::string& name, const Record& record) const {
@@ -163,7 +171,7 @@ class Folder {
  private:
   // `place` is where the file is put for now.
   absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name,
-                                                    const std::string& place) const;
+                                                    const std::string& place, std::optional<UnixMs> stamp) const;
   absl::Status WriteBytes(const std::string& name, const std::string& place,
                           std::string_view bytes) const;
   absl::StatusOr<std::string> ReadBytes(const std::string& name) const;

@@ -136,6 +136,26 @@ TEST_F(BackupPoints, NoneIsRestoredForAMuchLaterTime) {
   EXPECT_EQ(Outcome(), "4");
 }
 
+TEST_F(BackupPoints, ThoseAfterALeapOfTheClockAreFoundByTheirTrueTimes) {
+  AddGeneration({}, 1, 4);
+  AddChanges({}, 1000, {4000, 900'000}, [](ChangeSorter&) {});
+  UnixMs point = 900'000;
+  for (const UnixMs second : {20, 23, 26, 60, 63, 61, 64}) {
+    const auto set = [&](ChangeSorter& sorter) { EXPECT_TRUE(sorter.Set({"", std::to_string(second)}).ok()); };
+    AddChanges({}, 1000, {point, point + 1}, set, second * 1000);
+    ++point;
+  }
+  EXPECT_EQ(Outcome(14'000), "4");
+  EXPECT_EQ(Outcome(22'999), "20");
+  EXPECT_EQ(Outcome(23'000), "23");
+  EXPECT_EQ(Outcome(36'000), "26");
+  EXPECT_EQ(Outcome(900'002), "23");
+  // Two gaps, a time that the clock read twice, and one that may yet get a point.
+  for (const UnixMs time : {19'999, 36'001, 62'000, 65'000}) {
+    EXPECT_THAT(Outcome(time), HasSubstr("has no point near")) << time;
+  }
+}
+
 TEST_F(BackupPoints, AnyFileThatIsMissingCutChangedOrMisplacedIsRefused) {
   AddGeneration({}, 1, 4);
   const std::vector<std::string> files = Files();
@@ -293,6 +313,30 @@ TEST_F(BackupPoints, NoneIsDroppedDuringARestore) {
   }
   ASSERT_TRUE(retention.DropBefore(5000).ok());
   EXPECT_EQ(Points().front(), 4000);
+}
+
+TEST_F(BackupPoints, ThatOfAnInterruptedRestoreIsKeptUntilItEndsOrForADay) {
+  for (const bool is_resumed : {true, false}) {
+    AddGeneration({}, 1, 3);
+    AddGeneration({}, 3, 5);
+    AddGeneration({}, 5, 7);
+    const Options options{.path = folder().path(), .until = 5000};
+    Source source = Source::Open(options, worker_pool()).value();
+    ASSERT_TRUE(source.Check().ok());
+    source.BeginLoading("new");
+    source.EndLoading("another");
+
+    Retention retention(folder(), {}, worker_pool());
+    const Instant began = Now();
+    for (const Instant now : {began, began + Retention::kResumeTime - 1s}) {
+      ASSERT_TRUE(retention.DropBefore(7000, now).ok());
+      EXPECT_EQ(Points().front(), 4000);
+    }
+    if (is_resumed) source.EndLoading("new");
+    ASSERT_TRUE(retention.DropBefore(7000, is_resumed ? began : began + Retention::kResumeTime).ok());
+    EXPECT_EQ(Points().front(), 6000);
+    EXPECT_THAT(folder().List("").value(), ElementsAre(names::Share({})));
+  }
 }
 
 TEST_F(BackupPoints, OnlyWhatNoKeptOneNeedsIsDropped) {

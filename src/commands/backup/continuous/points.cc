@@ -80,6 +80,8 @@ absl::StatusOr<std::optional<Point>> Points::After(UnixMs time) {
   WEIR_TRY(files.status());
   for (auto file = std::ranges::lower_bound(*files, time); file != files->end(); ++file) {
     absl::StatusOr<Point> point = folder_.Read<Point>(names::PointAfter(*file));
+    if (const auto begun = folder_.ReadTime(names::PointAfter(*file)); point.ok() && begun.ok())
+      point->clock = std::min<UnixMs>(point->time, *begun / 1ms + 1);
     if (!absl::IsNotFound(point.status()) && !IsDamage(point.status())) return point;
   }
   return std::nullopt;

@@ -11,6 +11,10 @@ struct Point {
   UnixMs time = 0;  // Just after that instant, and later than that of the point before.
   std::string cursor;
   WEIR_FIELDS(time, cursor)
+
+  // What the clock read just after that instant, which is less than `time` once a clock has been
+  // ahead. Only Points::After() gives it.
+  std::optional<UnixMs> clock;
 };
 
 // The one sequence of points that all processes of a backup follow. Any of them may add to it: a

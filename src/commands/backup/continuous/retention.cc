@@ -4,18 +4,22 @@
 
 namespace weir::backup {
 
-absl::Status Retention::DropBefore(UnixMs time) {
+absl::Status Retention::DropBefore(UnixMs time, Instant now) {
   const std::string share = names::Share(keys_);
   WEIR_TRY(folder_.Remove(names::Dropped(share)));
   const auto generations = folder_.ListTimes(share, names::ParseGeneration);
   WEIR_TRY(generations.status());
+  absl::StatusOr<UnixMs> in_use = FirstInUse(now);
+  WEIR_TRY(in_use.status());
+  time = std::min(time, *in_use);
   // This mostly saves listing every file.
   if (generations->size() < 2 || (*generations)[1] > time) return absl::OkStatus();
-  if (folder_.IsHeldForRestore()) return absl::OkStatus();
   const absl::StatusOr<UnixMs> first_needed = FirstNeeded(time, generations->front());
   WEIR_TRY(first_needed.status());
   for (const UnixMs start : *generations) {
-    if (start >= *first_needed || folder_.IsHeldForRestore()) break;
+    in_use = FirstInUse(now);
+    WEIR_TRY(in_use.status());
+    if (start >= *first_needed || *in_use < time) break;
     // It goes in one step, so that a generation which lacks files is always damaged.
     const std::string generation = names::Generation(share, start);
     const absl::Status moved = folder_.Rename(generation, names::Dropped(share));
@@ -24,6 +28,35 @@ absl::Status Retention::DropBefore(UnixMs time) {
     spdlog::info("dropped {}, which --keep no longer needs", generation);
   }
   return absl::OkStatus();
+}
+
+// A restore makes its mark while it holds the folder, so that is looked at first.
+absl::StatusOr<UnixMs> Retention::FirstInUse(Instant now) {
+  if (folder_.IsHeldForRestore()) {
+    idle_since_.clear();
+    return 0;
+  }
+  const auto entries = folder_.List("");
+  WEIR_TRY(entries.status());
+  std::erase_if(idle_since_, [&](const auto& mark) {
+    return !std::ranges::binary_search(*entries, mark.first);
+  });
+  UnixMs first = kEndOfTime;
+  for (const std::string& name : *entries) {
+    const std::optional<UnixMs> point = names::ParseResume(name);
+    if (!point) continue;
+    const auto [mark, is_new] = idle_since_.try_emplace(name, now);
+    if (is_new) {
+      spdlog::warn("--keep spares {} for a day, as its restore is unfinished. Remove {} to end that",
+                   FormatTime(*point), folder_.File(name).path);
+    }
+    if (now < mark->second + kResumeTime) {
+      first = std::min(first, *point);
+    } else {
+      folder_.Remove(name).IgnoreError();
+    }
+  }
+  return first;
 }
 
 absl::StatusOr<UnixMs> Retention::FirstNeeded(UnixMs time, UnixMs oldest) {

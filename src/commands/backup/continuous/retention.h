@@ -7,14 +7,19 @@ namespace weir::backup {
 // Drops the old generations of one share.
 class Retention {
  public:
+  // How long an interrupted restore keeps its point. It may never be resumed.
+  static constexpr Duration kResumeTime = 24h;
+
   Retention(const Folder& folder, Bounds keys, WorkerPool& worker_pool)
       : folder_(folder), keys_(std::move(keys)), worker_pool_(worker_pool) {}
 
   // Removes those that no restore to that time or a later one needs, once it has read the files
-  // that take their place.
-  absl::Status DropBefore(UnixMs time);
+  // that take their place. It spares the points of unfinished restores.
+  absl::Status DropBefore(UnixMs time, Instant now = Now());
 
  private:
+  // The earliest point that a restore may be reading or may resume: 0 while one runs.
+  absl::StatusOr<UnixMs> FirstInUse(Instant now);
   // The start of the first generation that must stay.
   absl::StatusOr<UnixMs> FirstNeeded(UnixMs time, UnixMs oldest);
 
@@ -22,6 +27,7 @@ class Retention {
   const Bounds keys_;
   WorkerPool& worker_pool_;
   std::map<std::string, absl::Status> damage_;  // By path. Those files are not read again.
+  std::map<std::string, Instant> idle_since_;  // By the names of the restores' marks.
 };
 
 }  // namespace weir::backup

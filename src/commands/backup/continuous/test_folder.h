@@ -37,8 +37,8 @@ class TestFolder {
   }
 
   void AddChanges(const Bounds& keys, UnixMs generation, names::Span span,
-                  absl::FunctionRef<void(ChangeSorter&)> change) {
-    Write(names::Changes(MakeGeneration(keys, generation), span), change);
+                  absl::FunctionRef<void(ChangeSorter&)> change, std::optional<UnixMs> clock = {}) {
+    Write(names::Changes(MakeGeneration(keys, generation), span), change, clock);
     const ShareRecord progress{keys, generation, span.to, "cursor", 7};
     WEIR_CHECK(folder_.Write(names::Progress(names::Share(keys)), progress).ok());
   }
@@ -85,8 +85,8 @@ class TestFolder {
     return generation;
   }
 
-  void Write(const std::string& name, absl::FunctionRef<void(ChangeSorter&)> change) {
-    const std::unique_ptr<BlockFile> file = folder_.Create(name).value();
+  void Write(const std::string& name, absl::FunctionRef<void(ChangeSorter&)> change, std::optional<UnixMs> stamp = {}) {
+    const std::unique_ptr<BlockFile> file = folder_.Create(name, stamp).value();
     ChangeSorter sorter(16 * kKiB);
     sorter.WriteTo(*file);
     change(sorter);
