@@ -241,14 +241,14 @@ std::optional<UnixMs> Catalog::LastPoint(const Bounds& keys, UnixMs until) const
 }
 
 std::optional<UnixMs> Catalog::FindMistimed(const Bounds& keys, UnixMs time) const {
-  const auto is_near = [time](UnixMs one) { return one <= time && time - one <= kLossMax / 1ms; };
+  const auto is_near = [time](UnixMs one) { return one <= time && time <= one + kLossMax / 1ms; };
   const std::vector<UnixMs> points = Points(keys);
   if (std::ranges::any_of(points, is_near)) return std::nullopt;
   // Such points are a millisecond apart, and a share may skip some.
   std::map<UnixMs, std::string> files;
   for (const Share& share : shares_) {
     for (const auto& [from, next] : share.changes) {
-      if (next.to <= time || next.to - from >= 1s / 1ms) continue;
+      if (next.to <= time || next.to >= from + 1s / 1ms) continue;
       files[next.to] =
           names::Changes(names::Generation(share.name, next.generation), {from, next.to});
     }
