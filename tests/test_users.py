@@ -161,6 +161,23 @@ def test_a_feed_cursor_beyond_the_users_keys_gives_no_page(cluster, way):
         assert is_denied(client, f"FEED READ {cursor.decode()} LIMIT 1")
 
 
+def test_nor_does_it_with_until(cluster, tmp_path):
+    words = [cpp_program.build("user_feed", tmp_path), cluster.status()["cluster_id"],
+             cluster.node("compute-0")["address"], cluster.tls / "ca.crt", "trips", "of-trips"]
+    for key in ("trip:6", "trip:7"):
+        cluster.run("split", key)
+    client = cluster.patient()
+
+    def read(end):
+        cursor = client.execute_command("FEED", "OPEN", "trip:6", end)
+        assert client.set("trip:6", "1") and client.delete("trip:6")
+        until = client.execute_command("FEED", "OPEN", "trip:6", end)
+        return subprocess.check_output([*words, cursor, until], text=True, timeout=60)
+
+    assert wait_until(lambda: (outcome := read("z")) in ("ok", "denied") and outcome) == "denied"
+    wait_until(lambda: read("trip:8") == "ok")
+
+
 def test_a_long_mget_needs_no_right_to_the_keys_between(cluster):
     with proxy_as(cluster, "trips") as client:
         assert client.mget(["rate:1", *(f"trip:x{n}" for n in range(4096))])[0] == b"1"

@@ -39,7 +39,24 @@ FeedReading::FeedReading(Reads& reads, FeedCursor cursor, std::optional<FeedCurs
 
 void FeedReading::Start() {
   if (!until_) return poll_.Start(FeedPoll::Purpose::kLook);
-  reads_.loop().Post(lifetime_.Guard([this] { BeginRound(); }));
+  reads_.loop().Post(lifetime_.Guard([this] {
+    CheckRights();
+    BeginRound();
+  }));
+}
+
+// The other calls name one part each. This one goes to an owner that the reader needs anyway.
+void FeedReading::CheckRights() {
+  const auto behind = std::ranges::find_if(
+      cursor_.parts, [this](const FeedCursor::Part& part) { return BacklogOf(part) > 0; });
+  const Bounds& keys = (behind != cursor_.parts.end() ? *behind : cursor_.parts.front()).keys;
+  awaits_rights_ = true;
+  reads_.Ask(LeadingKey(keys, /*reverse=*/false), wire::PollFeed{.interval = cursor_.interval()},
+             lifetime_.Guard([this](const auto& result, Link* /*link*/) {
+               awaits_rights_ = false;
+               result.code == rpc::Code::kDenied ? Fail(ToStatus(result.code, result.detail))
+                                                 : Advance();
+             }));
 }
 
 void FeedReading::PollAgain() {
@@ -203,7 +220,7 @@ void FeedReading::Advance() {
     }
   }
   if (!is_full_ && failure_.ok()) AskMore();
-  if (is_full_ || taken_count_ == calls_.size()) EndRound();
+  if (!awaits_rights_ && (is_full_ || taken_count_ == calls_.size())) EndRound();
 }
 
 Status FeedReading::Take(const Call& call) {

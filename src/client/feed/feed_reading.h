@@ -36,6 +36,8 @@ class FeedReading final : public Reads::Job {
   std::optional<wire::FeedPlace> UntilOf(const FeedCursor::Part& part) const;
   uint64_t BacklogOf(const FeedCursor::Part& part) const;
   void ForgetDoubtfulHeads();
+  // Stands in for the poll, which a read with `until` does not need otherwise.
+  void CheckRights();
   void PollAgain();
   void BeginRound();
   void AskMore();
@@ -65,6 +67,7 @@ class FeedReading final : public Reads::Job {
   FeedCallback done_;
   FeedPoll poll_;
   io::Timer pause_;
+  bool awaits_rights_ = false;
 
   // Of this round.
   bool is_last_ = false;
