@@ -10,6 +10,6 @@
 
 A developer (a model) later made each look that finds all the keys served count as the first. So they may also be joined to a range that is recovered during the purge.
 
-**What is left.** It still errs, on the safe side, if no look finds the keys served between that recovery and their join. Such a recovery may have undone an earlier join of theirs, with the deletes since.
+**What is left.** It still errs, on the safe side, if no look finds the keys served between that recovery and their join. Such a recovery may have undone an earlier join of theirs, with the deletes since, and the two looks are the same in both cases. So no fix was tried: it would have to guess, or need ranges to keep a history of their recoveries.
 
-**Test.** `RecoveryWatchTest`.
+**Test.** `RecoveryWatchTest`, whose `OpenBug` case shows what is left.

@@ -8,6 +8,8 @@
 
 **Fix.** No wait is work while the node's disk hangs or has failed. Copying from a peer is work only while bytes have arrived within 5 s. The other such waits have fixed lengths, or are for another purge, which has its own time-out.
 
-**What is left.** By the code, a rewrite or a copy that fails and begins again without end, on a disk that answers, is still not timed.
+A developer (a model) then showed that a rewrite which fails and begins again without end, on a disk that answers, was still not timed. Now a rewrite is no work once it has failed three times in a row, and neither is copying once three of the node's copies have.
 
-**Test.** `purger_test.cc`.
+**Cost.** If the attempt after those would succeed but takes longer than the time-out, the purge fails and must be run again.
+
+**Tests.** `purger_test.cc`, and the scenario `APurgeDoesNotCountARewriteThatKeepsFailingAsWork`. Failing copies are tested only as the purger sees them.

@@ -56,7 +56,8 @@ We chose not to remember what the scrub or an import has read lately: it would s
 
 **Limits.** The check comes before the freeing, so copies that are lost in between are not noticed. No order of steps avoids that: the same losses a moment after the freeing do the same harm.
 A split that a replica gets from its owner's stream is not checked, which matters only if the node has copied the upper range in that moment.
-A failed copy of a joined range stays until its node restarts.
+A failed copy of a joined range stays until its node restarts, and purges fail meanwhile: `OpenBugAFailedCopyOfAJoinedRangeFailsPurgesUntilItsNodeRestarts` in `purges_test.cc` shows both.
+No fix was tried. Such a copy saves no checkpoint and applies no log, and freeing it takes both, since a split in its log must first make its child.
 
 **Tests.** `src/testing/sim/scenarios/freeing_test.cc`, `src/protocol/quorum/freeing_test.cc`, `tests/test_missed_splits.py` and `tests/test_missed_joins.py`.
 

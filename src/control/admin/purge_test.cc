@@ -1,5 +1,6 @@
 #include "control/admin/purge.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace weir::control {
@@ -51,6 +52,14 @@ TEST(RecoveryWatchTest, TakesNoJoinToARangeThatIsRecoveredMeanwhileForARecovery)
     EXPECT_FALSE(watch.Sees({}, {{Open(3, kLower, kEpochLeap), upper}}));
     EXPECT_EQ(watch.Sees({}, {{Open(3, {}, kEpochLeap + 1)}}), !is_served);
   }
+}
+
+TEST(RecoveryWatchTest, OpenBugTakesARecoveryAndAJoinBetweenTwoLooksForARecoveryOfTheKeys) {
+  RecoveryWatch watch(kUpper);
+  EXPECT_FALSE(watch.Sees({}, {{Closed(1, kLower, 5), Open(2, kUpper, 5)}}));
+  // Only the lower range was reopened, as range 3.
+  const bool sees = watch.Sees({}, {{Open(3, {}, kEpochLeap + 1)}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sees), "sees");
 }
 
 TEST(PurgePatienceTest, ACauseThatLastsIsNamedWhateverElseMoves) {

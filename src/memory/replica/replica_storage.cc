@@ -253,6 +253,7 @@ void Replica::EndMerge(Work work) {
   merge_inputs_.reset();
   if (purge_progress_.stage == PurgeStage::kRewriting) {
     purge_progress_.stage = work.job ? PurgeStage::kClean : PurgeStage::kPreparing;
+    purge_progress_.failed_rewrite_count = work.job ? 0 : purge_progress_.failed_rewrite_count + 1;
   }
   if (Outdated(work) || !work.job) return;
   contents_->tree().Install(std::move(work.job));

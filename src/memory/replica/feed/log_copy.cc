@@ -59,7 +59,7 @@ void LogCopy::Abandon(Code code, std::string detail) {
 
 void LogCopy::End(Code code, std::string_view detail) {
   context_.node.log_archive.EndWrite(piece_, /*stored=*/code == Code::kOk);
-  context_.node.imports.End(/*cleaned_by=*/0);
+  context_.node.imports.End(/*cleaned_by=*/0, /*failed=*/code != Code::kOk);
   context_.node.wake_job_scheduler();
   std::exchange(done_, nullptr)(code, detail);
 }

@@ -13,6 +13,7 @@ struct PurgeProgress {
   Position target = 0;  // What was dead at this position is to go.
   Stage stage = Stage::kPreparing;
   bool flush_booked = false;
+  size_t failed_rewrite_count = 0;
   uint64_t export_cleaned_by = 0;  // The same as below, for the checkpoint that peers are given.
 
   uint64_t cleaned_by() const { return stage == Stage::kClean ? purge : 0; }

@@ -21,6 +21,8 @@ constexpr uint64_t kFlushSizeMin = 256 * kKiB;  // What a flush costs at least, 
 constexpr uint64_t kJournalStepSize = kMiB;
 constexpr Duration kFeedGrace = 10s;
 constexpr Duration kFetchPauseMax = 5s;
+// A rewrite or a copy that has failed this often may never end, so its time counts.
+constexpr size_t kFailureCountMax = 3;
 constexpr std::string_view kKeptForReader = "keeps old values for a reader";
 
 Counter purges("weir_replica_purges_total", "Times that a purge has cleaned this node's disks");
@@ -115,6 +117,7 @@ void Purger::End() {
   timer_.Cancel();
   stage_ = Stage::kCopies;
   node_.drops_spares = false;
+  node_.imports.ForgetFailures();
   node_.journal_wanted_from = 0;
   for (Replica* replica : node_.All()) {
     const std::lock_guard lock(*replica);
@@ -147,11 +150,15 @@ std::optional<Purger::Reply> Purger::CleanCopies() {
       if (!obstacle || snapshot != 0) obstacle = Describe(*replica, *cause);
     }
     const CopyStage stage = replica->purge_progress().stage;
+    if (replica->purge_progress().failed_rewrite_count >= kFailureCountMax) {
+      if (!obstacle) obstacle = Describe(*replica, "keeps failing to be rewritten");
+      continue;
+    }
     rewriting = rewriting || stage == CopyStage::kRewriting;
     due_count += stage == CopyStage::kRewriteDue || stage == CopyStage::kRewriting ? 1 : 0;
   }
   const ImportWatch::News imports = node_.imports.Take(purge_.id);
-  const bool fetching = HasFetchedLately();
+  const bool fetching = HasFetchedLately() && imports.failure_count < kFailureCountMax;
   importing_ = imports.under_way && fetching;
   if (imports.unclean) feed_pieces_.reset();
 
@@ -205,6 +212,7 @@ std::optional<std::string> Purger::Advance(Replica& replica) {
   if (!HasKeysOf(*contents->tree().Files(), purge_.keys) &&
       (merged == nullptr || !HasKeysOf(*merged, purge_.keys))) {
     progress.stage = CopyStage::kClean;
+    progress.failed_rewrite_count = 0;
     return std::nullopt;
   }
   if (stats.lowest_readable < progress.target &&

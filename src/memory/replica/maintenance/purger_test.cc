@@ -26,6 +26,15 @@ TEST(Purger, ACopyFromAPeerCountsAsWorkOnlyWhileBytesArriveAndTheDiskIsSound) {
   ++node.fetched_bytes;
   EXPECT_TRUE(purger.Serve({.id = 1}).working);
 
+  std::vector<bool> works;
+  for (const bool failed : {true, true, true, false}) {
+    node.imports.End(/*cleaned_by=*/0, failed);
+    node.imports.Begin(/*cleaned_by=*/0);
+    ++node.fetched_bytes;
+    works.push_back(purger.Serve({.id = 1}).working);
+  }
+  EXPECT_THAT(works, testing::ElementsAre(true, true, false, true));
+
   node.journal->Fail(absl::InternalError("a write failed"));
   for (const uint64_t id : {1, 2}) {
     const wire::Purge::Reply stuck = purger.Serve({.id = id});

@@ -338,7 +338,10 @@ void CatchUp::FailImport(const absl::Status& status) {
 }
 
 void CatchUp::EndImport() {
-  if (cleaned_by_) context_.node.imports.End(*std::exchange(cleaned_by_, std::nullopt));
+  if (cleaned_by_) {
+    context_.node.imports.End(*std::exchange(cleaned_by_, std::nullopt),
+                              /*failed=*/import_ != nullptr);
+  }
   if (std::exchange(importing_, false)) --import_count_;
   import_.reset();
   spool_.reset();

@@ -1,5 +1,7 @@
 // The memory nodes' part of a purge, beside merges, moves and readers of the feed.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/view/node_client.h"
 #include "protocol/wire/purge_calls.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -32,8 +34,10 @@ class Purging final : public Node {
     for (const Duration end = scene_.now() + time; scene_.now() < end; scene_.Pass(100ms)) {
       loop_.Post([this] {
         for (const std::string& node : nodes_) {
-          client_.Call({node, io::Service::kReplica}, request_,
-                       [this, node](const auto& result) { clean[node] = result.reply.clean; });
+          client_.Call({node, io::Service::kReplica}, request_, [this, node](const auto& result) {
+            clean[node] = result.reply.clean;
+            working = result.reply.working;
+          });
         }
       });
     }
@@ -49,6 +53,7 @@ class Purging final : public Node {
   }
 
   std::map<std::string, uint64_t> clean;
+  bool working = false;  // By the last answer.
 
  private:
   Scene& scene_;
@@ -95,6 +100,53 @@ TEST_F(Scenario, APurgeOutlastsAMergeThatReadsTheDeletedValues) {
   Purging purge(scene, 1, {"a", "b"}, {"memory-0"});
   ASSERT_TRUE(purge.Completes());
   EXPECT_FALSE(HasSecret(scene.memory(0)));
+}
+
+// Another program takes all the room whenever that is due.
+void FillDiskWhile(Scene& scene, size_t index, const std::function<bool()>& is_due) {
+  scene.memory(index).LimitDisks(is_due() ? std::optional<uint64_t>(0) : std::nullopt);
+  scene.After(20us, [&scene, index, is_due] { FillDiskWhile(scene, index, is_due); });
+}
+
+TEST_F(Scenario, APurgeDoesNotCountARewriteThatKeepsFailingAsWork) {
+  bool fails = true;
+  Scene scene(kSettings);
+  scene.Put("a", kSecret);
+  for (int key = 0; key < 40; ++key) scene.Put(std::to_string(key), std::string(4 * kKiB, 'v'));
+  scene.Put("a", "anonymous");
+  FillDiskWhile(scene, 0, [&] {
+    return fails && scene.memory(0).service()->Find(1)->purge_progress().stage ==
+                        replica::PurgeProgress::Stage::kRewriting;
+  });
+  Purging purge(scene, 1, {}, {"memory-0"});
+  purge.AskFor(10s);
+  for (int count = 0; count < 30; ++count) {
+    purge.AskFor(100ms);
+    ASSERT_EQ(purge.clean["memory-0"], 0);
+    ASSERT_FALSE(purge.working);
+  }
+  fails = false;
+  ASSERT_TRUE(purge.Completes());
+  EXPECT_FALSE(HasSecret(scene.memory(0)));
+}
+
+TEST_F(Scenario, OpenBugAFailedCopyOfAJoinedRangeFailsPurgesUntilItsNodeRestarts) {
+  Scene scene(kSettings);
+  const RangeId upper = scene.Call(wire::Split{"m"}).value().range.id;
+  scene.Put("x", "value");
+  scene.Pass(1s);
+  scene.memory(0).service()->Find(upper)->Fail(absl::InternalError("a write failed"));
+  ASSERT_TRUE(scene.Call(wire::Join{upper}));
+  scene.Pass(10s);
+  ASSERT_FALSE(scene.Holds(1, upper));
+  Purging purge(scene, 1, {}, {"memory-0"});
+  const bool completes = purge.Completes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(completes), "completes");
+
+  scene.memory(0).Kill();
+  scene.memory(0).Start();
+  EXPECT_TRUE(purge.Completes());
+  EXPECT_FALSE(scene.Holds(0, upper));
 }
 
 TEST_F(Scenario, ACopyOfACleanCopyLeavesItsNodeClean) {
