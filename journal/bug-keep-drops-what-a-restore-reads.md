@@ -1,6 +1,6 @@
 # `--keep` dropped the generation that a restore was reading
 
-**Found by** an independent tester (a model), on the operator's tools.
+**Found by** an independent tester (a model), on the operator's tools. A developer (a model) reproduced the case of an interrupted restore.
 
 **How it showed.** A restore of a point near the end of `--keep` failed half way on a missing file, and `--resume` found the point gone.
 
@@ -8,8 +8,12 @@
 
 **Fix.** A restore holds a shared lock on the folder's `cluster` file, for which it needs no right to write. A backup drops nothing while there is such a lock.
 
-**Cost.** The folder grows for as long as a restore runs, or is suspended.
+That left nothing to hold the point between an interrupted restore and its `--resume`. So a restore also makes an empty file that names its point before it loads, and removes it when it has succeeded. A backup spares that point for a day after it last saw any restore run, and then removes the file.
 
-**What is left.** Nothing holds the point between an interrupted restore and its `--resume`.
+**Not taken.** Sparing it for ever. A restore that is given up would then fill the backup's disk.
 
-**Test.** `NoneIsDroppedDuringARestore` in `folder_test.cc`.
+**Cost.** The folder grows for as long as a restore runs, or is suspended, and for up to a day after one that failed. The day begins anew when the backup starts.
+
+**What is left.** A restore that may not write to the folder cannot hold its point once it has ended, and warns of that. A backup of 0.4.0 ignores the file.
+
+**Tests.** `NoneIsDroppedDuringARestore` and `ThatOfAnInterruptedRestoreIsKeptUntilItEndsOrForADay` in `folder_test.cc`, and `test_the_point_of_a_killed_restore_is_kept_until_it_is_resumed`.

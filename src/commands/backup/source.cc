@@ -15,7 +15,8 @@ absl::StatusOr<Source> Source::Open(const Options& options, WorkerPool& worker_p
   if (options.path != "-" && std::filesystem::is_directory(options.path, absent)) {
     absl::StatusOr<Catalog> catalog = Catalog::Read(Folder(options.path, worker_pool));
     WEIR_TRY(catalog.status());
-    if (const auto point = options.until ? catalog->FindMistimed(options.keys, *options.until) : std::nullopt) {
+    if (const auto point =
+            options.until ? catalog->FindMistimed(options.keys, *options.until) : std::nullopt) {
       spdlog::warn("the last point up to {} has the time {}, since a clock had been ahead",
                    FormatTime(*options.until), FormatTime(*point));
       source.until_ = *point;
@@ -50,8 +51,7 @@ absl::StatusOr<Contents> Source::Check() {
 // Even a refusal names only a point whose files have all been read.
 absl::StatusOr<Contents> Source::CheckFolder() {
   while (true) {
-    absl::StatusOr<Catalog::Plan> plan =
-        catalog_->PlanRestore(options_->keys, until_);
+    absl::StatusOr<Catalog::Plan> plan = catalog_->PlanRestore(options_->keys, until_);
     WEIR_TRY(plan.status());
     point_ = plan->point;
     time_ = FormatTime(point_);
@@ -79,7 +79,9 @@ void Source::BeginLoading(const std::string& cluster_id) const {
 
 void Source::EndLoading(const std::string& cluster_id) const {
   if (dump_) return;
-  Folder(name(), *worker_pool_).Remove(names::Resume(cluster_id, options_->keys, point_)).IgnoreError();
+  Folder(name(), *worker_pool_)
+      .Remove(names::Resume(cluster_id, options_->keys, point_))
+      .IgnoreError();
 }
 
 Summary Source::VerifyRest(const Contents& contents) const {

@@ -30,7 +30,9 @@ class Source {
 
  private:
   Source(const Options& options, WorkerPool& worker_pool)
-      : options_(&options), worker_pool_(&worker_pool), until_(options.until.value_or(kEndOfTime)) {}
+      : options_(&options),
+        worker_pool_(&worker_pool),
+        until_(options.until.value_or(kEndOfTime)) {}
 
   absl::StatusOr<Contents> CheckFolder();
 

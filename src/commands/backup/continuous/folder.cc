@@ -202,7 +202,8 @@ absl::Status Folder::RemoveDrafts(const std::string& name) const {
 }
 
 absl::StatusOr<std::unique_ptr<BlockFile>> Folder::Create(const std::string& name,
-                                                          const std::string& place, std::optional<UnixMs> stamp) const {
+                                                          const std::string& place,
+                                                          std::optional<UnixMs> stamp) const {
   auto output = OutputFile::Create(path_ / place, *worker_pool_);
   WEIR_TRY(output.status());
   auto file = std::make_unique<BlockFile>(*std::move(output), File(name).role);

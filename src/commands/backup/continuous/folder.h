@@ -171,7 +171,8 @@ class Folder {
  private:
   // `place` is where the file is put for now.
   absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name,
-                                                    const std::string& place, std::optional<UnixMs> stamp) const;
+                                                    const std::string& place,
+                                                    std::optional<UnixMs> stamp) const;
   absl::Status WriteBytes(const std::string& name, const std::string& place,
                           std::string_view bytes) const;
   absl::StatusOr<std::string> ReadBytes(const std::string& name) const;

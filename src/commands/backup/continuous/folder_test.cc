@@ -141,7 +141,9 @@ TEST_F(BackupPoints, ThoseAfterALeapOfTheClockAreFoundByTheirTrueTimes) {
   AddChanges({}, 1000, {4000, 900'000}, [](ChangeSorter&) {});
   UnixMs point = 900'000;
   for (const UnixMs second : {20, 23, 26, 60, 63, 61, 64}) {
-    const auto set = [&](ChangeSorter& sorter) { EXPECT_TRUE(sorter.Set({"", std::to_string(second)}).ok()); };
+    const auto set = [&](ChangeSorter& sorter) {
+      EXPECT_TRUE(sorter.Set({"", std::to_string(second)}).ok());
+    };
     AddChanges({}, 1000, {point, point + 1}, set, second * 1000);
     ++point;
   }
@@ -333,7 +335,8 @@ TEST_F(BackupPoints, ThatOfAnInterruptedRestoreIsKeptUntilItEndsOrForADay) {
       EXPECT_EQ(Points().front(), 4000);
     }
     if (is_resumed) source.EndLoading("new");
-    ASSERT_TRUE(retention.DropBefore(7000, is_resumed ? began : began + Retention::kResumeTime).ok());
+    ASSERT_TRUE(
+        retention.DropBefore(7000, is_resumed ? began : began + Retention::kResumeTime).ok());
     EXPECT_EQ(Points().front(), 6000);
     EXPECT_THAT(folder().List("").value(), ElementsAre(names::Share({})));
   }

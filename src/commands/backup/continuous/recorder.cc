@@ -230,7 +230,8 @@ absl::Status Recorder::SaveProgress(const Point& point) {
 
 // False if the feed no longer has them.
 absl::StatusOr<bool> Recorder::SaveChanges(const Point& point) {
-  const auto file = folder_.Create(names::Changes(Generation(), {record_.point, point.time}), point.clock);
+  const auto file =
+      folder_.Create(names::Changes(Generation(), {record_.point, point.time}), point.clock);
   WEIR_TRY(file.status());
   const absl::StatusOr<Cut> from = Cut::Parse(record_.cursor);
   WEIR_TRY(from.status());

@@ -47,8 +47,9 @@ absl::StatusOr<UnixMs> Retention::FirstInUse(Instant now) {
     if (!point) continue;
     const auto [mark, is_new] = idle_since_.try_emplace(name, now);
     if (is_new) {
-      spdlog::warn("--keep spares {} for a day, as its restore is unfinished. Remove {} to end that",
-                   FormatTime(*point), folder_.File(name).path);
+      spdlog::warn(
+          "--keep spares {} for a day, as its restore is unfinished. Remove {} to end that",
+          FormatTime(*point), folder_.File(name).path);
     }
     if (now < mark->second + kResumeTime) {
       first = std::min(first, *point);

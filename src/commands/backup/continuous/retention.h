@@ -27,7 +27,7 @@ class Retention {
   const Bounds keys_;
   WorkerPool& worker_pool_;
   std::map<std::string, absl::Status> damage_;  // By path. Those files are not read again.
-  std::map<std::string, Instant> idle_since_;  // By the names of the restores' marks.
+  std::map<std::string, Instant> idle_since_;   // By the names of the restores' marks.
 };
 
 }  // namespace weir::backup

@@ -85,7 +85,8 @@ class TestFolder {
     return generation;
   }
 
-  void Write(const std::string& name, absl::FunctionRef<void(ChangeSorter&)> change, std::optional<UnixMs> stamp = {}) {
+  void Write(const std::string& name, absl::FunctionRef<void(ChangeSorter&)> change,
+             std::optional<UnixMs> stamp = {}) {
     const std::unique_ptr<BlockFile> file = folder_.Create(name, stamp).value();
     ChangeSorter sorter(16 * kKiB);
     sorter.WriteTo(*file);
