@@ -19,6 +19,11 @@ void Enqueue(journal::Journal& journal, const Receipt& receipt) {
 
 }  // namespace
 
+void Receipts::OnRestored(RangeId range, journal::Offset replay_from) {
+  saved_[range] = replay_from;
+  unchecked_.insert(range);
+}
+
 void Receipts::Replay(std::string_view encoded) {
   Receipt receipt;
   if (!Decode(encoded, receipt)) return;
@@ -28,11 +33,18 @@ void Receipts::Replay(std::string_view encoded) {
     generation = std::max(generation, receipt.replay_from);
     return;
   }
+  unchecked_.erase(receipt.range);
   if (lost_.contains(receipt.range)) return;
   const auto saved = saved_.find(receipt.range);
   if (saved == saved_.end() || saved->second < receipt.replay_from) {
     unmet_[receipt.disk_id].insert(receipt.range);
   }
+}
+
+// The receipt of any later checkpoint would lie behind the offset that this one names.
+void Receipts::OnReplayed(journal::Offset start) {
+  std::erase_if(unchecked_, [&](RangeId range) { return saved_.at(range) >= start; });
+  trimmed_ = start;
 }
 
 std::set<RangeId> Receipts::OldCheckpoints() const {

@@ -30,12 +30,14 @@ struct Receipt {
 class Receipts {
  public:
   // Recovery calls these in this order.
-  void OnRestored(RangeId range, journal::Offset replay_from) { saved_[range] = replay_from; }
+  void OnRestored(RangeId range, journal::Offset replay_from);
   // Its loss is known, and says nothing about the rest of the disk.
   void OnLost(RangeId range) { lost_.insert(range); }
   // Its checkpoint has been put back, over a later removal mark in the archive.
   void OnOverruled(RangeId range) { overruled_.insert(range); }
   void Replay(std::string_view encoded);
+  // The journal has been trimmed below `start`.
+  void OnReplayed(journal::Offset start);
   // Its removal mark has stood in for a checkpoint until here.
   void OnArchived(RangeId range) { saved_.erase(range); }
   // Those that have checkpoints, in order.
@@ -45,6 +47,9 @@ class Receipts {
   // The ranges of which the disk lacks a checkpoint that was saved in that disk id.
   std::set<RangeId> OldCheckpoints() const;
   bool MissesCheckpoint() const { return !OldCheckpoints().empty(); }
+  // Whether the start had no way to tell if that range's checkpoint is old. Release 0.2 issued no
+  // rounds.
+  bool IsUnchecked(RangeId range) const { return unchecked_.contains(range); }
   // What the MarkArchive has reached in that disk id.
   uint64_t archive_generation() { return archive_generations_[disk_id()]; }
 
@@ -74,6 +79,7 @@ class Receipts {
   std::map<RangeId, journal::Offset> saved_;
   std::set<RangeId> lost_;
   std::set<RangeId> overruled_;
+  std::set<RangeId> unchecked_;
   // By disk id.
   std::map<uint64_t, std::set<RangeId>> unmet_;
   std::map<uint64_t, uint64_t> archive_generations_;

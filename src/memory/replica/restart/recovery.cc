@@ -88,6 +88,7 @@ absl::Status SeekApproval(Node& node, const Stored& stored,
                           const journal::Journal::Survey& survey) {
   Receipts& receipts = node.receipts;
   receipts.Replay(survey.note);
+  receipts.OnReplayed(survey.start);
   for (const RangeId range : receipts.OldCheckpoints()) {
     spdlog::warn("the checkpoint of range {:016x} is missing or old", range);
   }
@@ -253,6 +254,7 @@ void Resume(Node& node, const CleanStop& stop) {
   std::ranges::copy(stop.continuity.boot_ids, std::back_inserter(boot_ids));
   boot_ids.resize(std::min(boot_ids.size(), wire::Continuity::kBootIdCountMax));
   for (const RangeId range : stop.voters) {
+    if (node.receipts.IsUnchecked(range)) continue;
     Replica* replica = node.Find(range);
     if (replica && replica->standing() == wire::Standing::kRestarted) replica->EndQuarantine();
   }

@@ -1,6 +1,7 @@
 #include "memory/replica/restart/recovery.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "common/rpc/test_loop.h"
@@ -348,6 +349,50 @@ TEST_F(RecoveryTest, AnOldCheckpointOfAQuietRangeIsRefusedAndCostsNoNewerFile) {
     EXPECT_TRUE(refused.findings.lacks_checkpoint);
     EXPECT_TRUE(refused.machine.data->ReadAll() == before);
   }
+}
+
+TEST_F(RecoveryTest, ACheckpointWithoutAReceiptGivesNoVoteUntilItHasCaughtUp) {
+  BootId first;
+  first.Populate();
+  const DiskPtr old = first.machine.data->Clone();
+  first.WriteAndFlush(kQuiet);
+  first.node.receipts.OnArchived(kQuiet);  // So no round has it, as under release 0.2.
+  for (int count = 0; count < 6; ++count) first.WriteAndFlush(kBusy, 40 * kKiB);
+  Machine machine = first.StopCleanly();
+  PutBack(*old, *machine.data, io::NumberedName("range-", kQuiet));
+  BootId second(std::move(machine));
+  EXPECT_EQ(second.standing(kQuiet), Standing::kRestarted);
+  EXPECT_EQ(second.standing(kBusy), Standing::kVoter);
+  second.Run(50ms);
+  BootId third(second.StopCleanly());
+  EXPECT_EQ(third.standing(kQuiet), Standing::kRestarted);
+  third.Rejoin(kQuiet);
+  third.Run(50ms);
+  EXPECT_EQ(BootId(third.StopCleanly()).standing(kQuiet), Standing::kVoter);
+}
+
+TEST_F(RecoveryTest, OpenBugACrashOfAJournalWithoutRoomHidesAnOldCheckpoint) {
+  size_t unnoticed_count = 0;
+  bool finished = false;
+  for (uint64_t point = 0; !finished; ++point) {
+    BootId first;
+    first.Populate();
+    const DiskPtr old = first.machine.data->Clone();
+    first.WriteAndFlush(kQuiet);
+    first.WriteAndFlush(kBusy);
+    first.machine.journal->SetCapacity(0);
+    first.machine.journal->FailAfter(point);
+    for (int count = 0; count < 8; ++count) first.Write(kBusy, 60 * kKiB);
+    first.Run(2s);
+    finished = first.machine.journal->Sync().ok();
+    Machine machine = first.Crash();
+    PutBack(*old, *machine.data, io::NumberedName("range-", kQuiet));
+    BootId second(std::move(machine));
+    ASSERT_EQ(second.started, absl::OkStatus());
+    ASSERT_NE(second.standing(kQuiet), Standing::kVoter);
+    unnoticed_count += second.findings.lacks_checkpoint ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unnoticed_count, 0), "unnoticed_count");
 }
 
 TEST_F(RecoveryTest, AnOldCheckpointInPlaceOfAnArchivedMarkIsNoticedOnce) {
