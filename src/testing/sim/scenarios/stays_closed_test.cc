@@ -1,5 +1,7 @@
 // Losses after which a range must close rather than serve what is left.
 
+#include <gtest/gtest-spi.h>
+
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -173,29 +175,51 @@ std::unique_ptr<io::MemoryDisk> JournalWithoutReceipts(journal::Offset end) {
   return disk;
 }
 
-// Only nodes 0 and 1 had the write, and etcd has the token of node 0's last stop.
-TEST_F(Scenario, AnOldDataFolderThatShowsNoSignGetsNoVote) {
-  Scene scene(Settings{.compute_count = 1,
-                       .compute_lanes = 1,
-                       .memory_count = 3,
-                       .memory_lanes = 1,
-                       .lease_timeout = 20ms,
-                       .replica = {.memtable_size = 16 * kKiB, .journal_size = kMiB},
-                       .arena = {.budget = kMiB, .log_budget = 512 * kKiB},
-                       .separate_journal_disk = true});
+Settings WithSeparateJournals() {
+  return {.compute_count = 1,
+          .compute_lanes = 1,
+          .memory_count = 3,
+          .memory_lanes = 1,
+          .lease_timeout = 20ms,
+          .replica = {.memtable_size = 16 * kKiB, .journal_size = kMiB},
+          .arena = {.budget = kMiB, .log_budget = 512 * kKiB},
+          .separate_journal_disk = true};
+}
+
+// Only nodes 0 and 1 had the write, and etcd has the tokens of their last stops. All are stopped.
+void PutBackDataFolders(Scene& scene, size_t count) {
   scene.Put("x", "old");
-  for (int count = 0; count < 4; ++count) scene.Put("filler", std::string(16 * kKiB, 'f'));
+  for (int filled = 0; filled < 4; ++filled) scene.Put("filler", std::string(16 * kKiB, 'f'));
   scene.Pass(1s);
-  scene.StopCleanly(0);
-  MemoryNode::Disks disks = scene.memory(0).CopyDisks();
-  scene.memory(0).Start();
-  scene.Pass(1s);
+  std::vector<MemoryNode::Disks> copies;
+  for (size_t index = 0; index < count; ++index) {
+    scene.StopCleanly(index);
+    copies.push_back(scene.memory(index).CopyDisks());
+    scene.memory(index).Start();
+    scene.Pass(1s);
+  }
   scene.StopCleanly(2);
   scene.Put("x", "new");
   scene.compute().Kill();
   for (const size_t index : {0, 1}) scene.StopCleanly(index);
-  disks.back() = JournalWithoutReceipts(scene.memory(0).mark().journal_durable_end);
-  scene.memory(0).ReplaceDisks(std::move(disks));
+  for (size_t index = 0; index < count; ++index) {
+    copies[index].back() = JournalWithoutReceipts(scene.memory(index).mark().journal_durable_end);
+    scene.memory(index).ReplaceDisks(std::move(copies[index]));
+  }
+}
+
+TEST_F(Scenario, OpenBugTwoOldDataFoldersThatShowNoSignLoseAWrite) {
+  Scene scene(WithSeparateJournals());
+  PutBackDataFolders(scene, 2);
+  for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
+  scene.RestartComputeAndClient();
+  const bool opens_without_write = scene.Take(scene.first) && scene.Get("x") == "old";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opens_without_write), "opens_without_write");
+}
+
+TEST_F(Scenario, AnOldDataFolderThatShowsNoSignGetsNoVote) {
+  Scene scene(WithSeparateJournals());
+  PutBackDataFolders(scene, 1);
   for (const size_t index : {0, 2}) scene.memory(index).Start();
   replica::Replica& copy = *scene.memory(0).service()->Find(1);
   ASSERT_EQ(copy.standing(), wire::Standing::kRestarted);
