@@ -44,8 +44,14 @@ Each figure is from one run of 4 s on a crowded machine. Larger clusters space t
 ## What is left
 
 If the third party loses its record too, the stored bytes are again those of a power cut. So three faults together can still lose a write: two disks and etcd, or three disks.
-An owner that takes over just as a set of two gains a third member counts that member at once (read).
+
+## A take-over amid a change
+
+It was read that an owner which takes over just as a set of two gains a third member counts that member at once. But no set has two members. A range is founded and recovered on three, of which one may be absent, and only a set of four shrinks.
+
+A developer (a model) found the same mistake in a set of four that is in no swap, as the releases before 0.2 logged it. The new owner took the new member for a third copy, and two disks from before that record lost a write.
+Now every take-over of four members counts the last only once its start record has committed. Such a take-over needs etcd if an old member is away.
 
 ## Tests
 
-`tests/test_two_old_disks.py` and `two_old_disks_test.cc`. The models' `MARKS` cases allow any two rollbacks or losses, and fail if one mark is enough.
+`tests/test_two_old_disks.py` and `two_old_disks_test.cc`, with `AnAdoptedNewMemberIsNoThirdCopyEither` and `NoSetShrinksToTwo`. The models' `MARKS` cases allow any two rollbacks or losses, and fail if one mark is enough.

@@ -83,7 +83,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       late != adoption.unanswered.end() ? follower.Await(*late->second) : follower.Attach();
     }
   }
-  if (state_.swapping) newcomer_ = &followers_.back();
+  if (followers_.size() > wire::kReplicaCount) newcomer_ = &followers_.back();
   newcomer_added_at_ = first_commit_;
 }
 

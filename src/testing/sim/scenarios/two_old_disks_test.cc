@@ -142,5 +142,32 @@ TEST_F(Scenario, TwoCopiesAndTheirMarksOutlastAPowerCut) {
   EXPECT_EQ(scene.Get("x"), "new");
 }
 
+// Releases before 0.2 added a member without a swap, and a take-over may find their record.
+TEST_F(Scenario, AnAdoptedNewMemberIsNoThirdCopyEither) {
+  Scene scene(4);
+  scene.memory(2).Kill();
+  scene.Put("x", "old");
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  while (!scene.Votes(3, 1)) scene.Pass(10us);
+  scene.RestartComputeAndClient();
+  Backups backups = CopyTwoDisks(scene);
+  replica::Replica& replica = *scene.memory(0).service()->Find(1);
+  Buffer bytes;
+  bytes.Extend(log::Record::kHeaderSize);
+  Encode(bytes, log::Replicas{{"memory-0", "memory-1", "memory-2", "memory-3"}});
+  const log::Point end = replica.contents()->tail().end();
+  ASSERT_TRUE(
+      replica.AddFetched(log::Record::Close(bytes, 1, end, log::Kind::kReplicas, {}).bytes()).ok());
+  ASSERT_TRUE(scene.Take(scene.first));
+  scene.Put("x", "new");
+  scene.memory(3).Kill();
+  EXPECT_FALSE(OpensOn(scene, std::move(backups)));
+}
+
+TEST_F(Scenario, NoSetShrinksToTwo) {
+  Scene scene(3);
+  EXPECT_FALSE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1"}}));
+}
+
 }  // namespace
 }  // namespace weir::sim
