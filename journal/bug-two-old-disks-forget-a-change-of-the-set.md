@@ -11,3 +11,4 @@
 **Cost.** A move of a copy waits for one write to etcd. Without etcd the old member stays, and writes go on.
 
 **Tests.** `TwoOldDisksAreNoticedIfTheMemberThatLeftIsLost` and `AMemberLeavesOnlyOnceEtcdIsBackAndWritesGoOn`.
+`reconfigure.pml` with `MARKS` passes with the rule in 4.1 million states, and fails without it. It has one owner, which ends with the first fault; with one that goes on, the search was unfinished at 61 million.

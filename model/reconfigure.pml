@@ -18,6 +18,11 @@
  * With FORMER_MEMBERS a rollback may also follow the loss of a removal mark, which nothing restores.
  * That needs the search of the other nodes. Here it hears from all, and each knows what committed.
  *
+ * With MARKS a record commits on three members that the last committed set names too, or on a quorum
+ * whose marks etcd has. A member leaves only once a quorum has marks for the set of four. Any two
+ * nodes may then go back or be lost, and one that has left may be declared lost as well. To keep
+ * the search small, the owners end with the first of those faults.
+ *
  * The script `run` defines OWNERS, CHANGES (in all), RESTARTS (in all, two at most), FIRST_SET and
  * FOUNDERS. CLEAN_STOPS and ROLLBACKS allow those kinds of restart.
  */
@@ -66,6 +71,9 @@ typedef Replica {
   byte holder = NOBODY; /* the owner whose ticket works */
   bool blank;
   Facts facts;
+#ifdef MARKS
+  byte marked;          /* a disk with a shorter log is noticed */
+#endif
   byte harm;            /* since it last rejoined; only the fault budget and the checks read this */
   byte removal_mark        /* the rank of a committed log without it */
 }
@@ -77,6 +85,10 @@ typedef Owner {
   byte commit;
   byte counted;         /* replicas whose completions count while they are members */
   byte holds[4];
+#ifdef MARKS
+  byte marked[4];
+  byte set_at;          /* length of the log with the last change, or with the start record */
+#endif
   byte joining;         /* attached in quarantine */
   byte to_hold[4];
   byte to_commit[4]
@@ -134,6 +146,9 @@ inline answer(reply, node) {
 #define ENDS_WITH(record, set) (SET_OF(record) == (set))
 #endif
 
+#define IF_HARMED(r) (replica[r].harm >= FORGOT -> BIT(r) : 0)
+#define HARMED (IF_HARMED(0) | IF_HARMED(1) | IF_HARMED(2) | IF_HARMED(3))
+
 /*
  * Sets `basis`, `voters`, and `best` to the replica whose log is adopted, for a successor that has
  * `set` in mind and has heard from the members `asked`. Any other may have been declared lost.
@@ -167,6 +182,10 @@ inline consider() {
        :: else
        fi
      }
+#ifdef MARKS
+     /* Members of the committed set that are declared lost count among the two faults. */
+     undone = (SIZE(HARMED | (set - asked) & SET(promised)) > 2);
+#endif
      record = said[best].last & ~15 | set;
      basis = DECIDE(QUORUM(voters, record), lost, asked, set);
      /* A majority of voters adopts the best of their own logs, as if the rest had not answered. */
@@ -198,6 +217,9 @@ inline take_over() {
      for (i : 0 .. replica[best].log.length - 1) { append(me.log, replica[best].log.at[i]) }
      record = LAST(me.log) & ~48 | EPOCH(o) << 4;
      me.start = me.log.length + 1;
+#ifdef MARKS
+     me.set_at = me.start;
+#endif
      for (i : 0 .. 3) {
        if
        :: HAS(asked, i) ->
@@ -223,6 +245,18 @@ inline take_over() {
 #else
 #define RULING LAST(me.log)
 #endif
+#ifdef MARKS
+#define MARKER(r, n) (me.marked[r] >= (n) -> BIT(r) : 0)
+#define MARKED(n) QUORUM((MARKER(0, n) | MARKER(1, n) | MARKER(2, n) | MARKER(3, n)) & me.counted, LAST(me.log))
+#ifdef NO_UNKNOWN_NEWCOMER
+#define KNOWN 15
+#else
+#define KNOWN (me.commit == 0 -> FIRST_SET : SET_OF(me.log.at[me.commit - 1]))
+#endif
+#define OUTLASTS_TWO(holders, n) (SIZE(holders & SET(me.log) & KNOWN) >= 3 || MARKED(n))
+#else
+#define OUTLASTS_TWO(holders, n) true
+#endif
 #define no_committed_record_lost (promised.at[i] == me.log.at[i])
 
 /* The owner commits as soon as it can: a completion that is late only promises less. */
@@ -233,7 +267,7 @@ inline advance() {
      asked = HOLDERS(j);
      record = RULING;
      if
-     :: QUORUM(asked & me.counted, record) ->
+     :: QUORUM(asked & me.counted, record) && OUTLASTS_TWO(asked, j) ->
         me.commit = j;
         me.start = 0
      :: else -> break
@@ -259,13 +293,21 @@ inline advance() {
 
 inline end_joining() { me.joining = me.joining & ~BIT(r); me.to_hold[r] = 0; me.to_commit[r] = 0 }
 
-inline detach() { me.holds[r] = 0; me.counted = me.counted & ~BIT(r); end_joining() }
+inline detach() {
+#ifdef MARKS
+  me.marked[r] = 0;
+#endif
+  me.holds[r] = 0; me.counted = me.counted & ~BIT(r); end_joining()
+}
 
 /* Node r joins or leaves the set, or only the votes change. */
 inline change(toggled, staying) {
   changes++;
   record = WITH_STAYING(LAST(me.log) ^ (toggled), staying);
   append(me.log, record);
+#ifdef MARKS
+  me.set_at = me.log.length;
+#endif
   if
   :: !HAS(SET_OF(record), r) -> detach(); it.holder = (WORKS -> NOBODY : it.holder)
   :: else
@@ -316,10 +358,21 @@ end:
 #else
 #define MAY_LEAVE !HAS(STAYING(LAST(me.log)), r)
 #endif
+#if defined(MARKS) && !defined(NO_MARKS_BEFORE_LEAVE)
+#define SET_IS_MARKED MARKED(me.set_at)
+#else
+#define SET_IS_MARKED true
+#endif
 #define no_member_discarded (it.harm >= FORGOT || !HAS(SET(promised), r))
 
+#ifdef MARKS
+#define OWNERS_RUN (restarts == 0)
+#else
+#define OWNERS_RUN true
+#endif
+
 /* What owner o does to node r, whether that is a member, a learner or neither. */
-proctype Link(byte o; byte r) {
+proctype Link(byte o; byte r) provided (OWNERS_RUN) {
 end:
   do
   :: d_step { me.has_range && !WORKS && EPOCH(o) >= it.epoch && (MEMBER || MAY_LEARN) ->
@@ -358,6 +411,9 @@ end:
        fi;
        common_prefix(it.log, me.log);
        cut(it.log, j);
+#ifdef MARKS
+       it.marked = (it.marked < j -> it.marked : j);
+#endif
        if
        :: j < me.log.length -> append(it.log, me.log.at[j])
        :: else
@@ -365,6 +421,15 @@ end:
        me.holds[r] = it.log.length;
        advance()
      }
+
+#ifdef MARKS
+  :: d_step { WORKS && MEMBER && HAS(me.counted, r) && me.holds[r] > me.marked[r] &&
+              (me.holds[r] > me.commit || SET(me.log) == 15 && me.marked[r] < me.set_at) ->
+       me.marked[r] = me.holds[r];
+       it.marked = it.log.length;
+       advance()
+     }
+#endif
 
   /* A learner leaves quarantine as a restarted member does. */
   :: d_step { WORKS && SERVING && !it.blank && HAS(me.joining, r) &&
@@ -376,7 +441,7 @@ end:
        advance()
      }
 
-  :: d_step { MAY_CHANGE && SET(me.log) == 15 && MAY_LEAVE -> change(BIT(r), 0) }
+  :: d_step { MAY_CHANGE && SET(me.log) == 15 && MAY_LEAVE && SET_IS_MARKED -> change(BIT(r), 0) }
 #ifdef SWAPS
   :: d_step { MAY_JOIN -> change(BIT(r), BESIDE(r, 1)) }
   :: d_step { MAY_JOIN -> change(BIT(r), BESIDE(r, 2)) }
@@ -414,8 +479,12 @@ Reply stale;
 byte stale_node = NOBODY;
 #endif
 
+#ifdef MARKS
+#define OTHERS_HARM UNHARMED /* There are two restarts at most. */
+#else
 #define OTHERS_HARM \
   MAX(replica[(r + 1) % 4].harm, MAX(replica[(r + 2) % 4].harm, replica[(r + 3) % 4].harm))
+#endif
 
 /* By symmetry, the first restart need not be of these. */
 #define LIKE_NODE_0 (r > 0 && HAS(FIRST_SET, r) && !(FOUNDERS && r == 2))
@@ -430,7 +499,9 @@ end:
 #ifdef CLEAN_STOPS
        :: how = UNHARMED
 #endif
+#ifndef MARKS
        :: how = CRASHED
+#endif
        :: OTHERS_HARM < ROLLED_BACK -> how = FORGOT
 #ifdef ROLLBACKS
        :: OTHERS_HARM < FORGOT -> how = ROLLED_BACK
@@ -446,6 +517,11 @@ end:
           od
        fi;
        d_step {
+#ifdef MARKS
+         how = (how == ROLLED_BACK && (kept == NOTHING -> 0 : kept) < it.marked -> FORGOT : how);
+         /* A disk from after a noticed loss has a record of it. One from before is not modelled. */
+         how = (how == ROLLED_BACK && it.harm == FORGOT -> FORGOT : how);
+#endif
 #ifdef FORMER_MEMBERS
          excused = (how == FORGOT && it.blank && it.removal_mark != 0);
 #endif
