@@ -15,22 +15,26 @@ It then refuses requests, lets its ranges go to nodes that are not isolated, and
 
 The command also refuses while a compute node that it cannot reach holds a lease, and waits 5 s from the end of the last such lease.
 
+An old side with most of the memory nodes that it knows, as two of three, is not isolated. It sees just what it would if etcd, one memory node and the other compute nodes had died, and reads are promised then.
+The command cannot tell which memory nodes a cut-off node knows. So it **refuses** while a silent compute node and two given-up memory nodes may all still run.
+A node is ruled out if its machine says that nothing listens at its address. A compute node also is once the operator declares it lost.
+The other way was to stop each owner that lacks etcd and one memory node. That was not built: it would end all reads in a far more common fault, and still miss an old side that has every node.
+
 **Wrong guesses.** This was first listed as impossible, as Weir promised service without etcd. But the requirements let a partition refuse requests.
 The first design had the command wait no longer than before. An owner may keep etcd after its replicas have lost it, so the wait must count from the owner's lease.
 
-**Cost.** No range is served while etcd and half the memory nodes are away. A recovery that gives up a silent node, or finds a gap, takes at least 5 s, and about 12 s just after a crash. Each request reads the clock once more, which was not measured.
+**Cost.** No range is served while etcd and half the memory nodes are away. A recovery that gives up a silent node, or finds a gap, takes at least 5 s, and about 12 s just after a crash. If a compute machine is off or out of reach too, the operator must first declare it lost. Each request reads the clock once more, which was not measured.
 
 **What stays open, and why.**
 
-- The old side has most of the memory nodes that it knows, as two of three. It sees just what it would if etcd, one memory node and the other compute nodes had died, and reads are promised then.
-  So it answers reads, and under `--ack memory` also takes writes.
-  To stop it, an owner without etcd would have to hear from every memory node.
-- The compute node reaches most memory nodes, but neither etcd nor any node that passes the new route on.
+- The operator declares a compute node lost that still runs, a firewall refuses connections in its name, or a wiped etcd does not list it. If it reaches most memory nodes, it answers reads, and under `--ack memory` also takes writes.
+- The compute node answers the command and reaches most memory nodes, but neither etcd nor any node that passes the new route on (read).
 - The given-up nodes first return while etcd has lost the route and the range's new nodes are all away. They see just what a cluster of their own would after a power cut that wiped etcd, and that must reopen.
-- For up to 4.5 s (read, not run): a pause has also stopped the owner's clock, or the owner reached etcd for a moment between the command's last look and its order.
-- A compute node of release 0.3 does not stop.
+  Nothing that runs, and no disk that is read, has been written since the recovery began, so no rule can tell the two apart.
+- For up to 4.5 s, if the owner was declared lost (read): a pause has also stopped the owner's clock, or the owner reached etcd for a moment between the command's last look and its order.
+- A compute node of release 0.3 does not stop by itself.
 
 The simulator's random runs have no isolation, as their compute nodes never lose etcd in this sense. Only the scenarios do.
 
-**Tests.** `isolation_test.cc` and `AnOwnerWithAQuorumStopsOnceItHearsOfARecovery`. In `tests/test_recovery.py`, `test_given_up_nodes_stop_serving_although_they_are_cut_off` and `test_nodes_that_etcd_still_hears_from_are_not_given_up`.
+**Tests.** `isolation_test.cc` and `AnOwnerWithAQuorumStopsOnceItHearsOfARecovery`. In `tests/test_recovery.py`, `test_given_up_nodes_stop_serving_although_they_are_cut_off`, which first expects the refusal, and `test_nodes_that_etcd_still_hears_from_are_not_given_up`.
 `tests/test_open_recover.py` shows the first and third open cases, and is expected to fail.

@@ -14,7 +14,7 @@ def with_most_memory_nodes_cut_off(folder):
             "the old side answered with an overwritten value")
 
 
-@open_bug("given-up nodes serve on while they are cut off, if they are most of the memory nodes")
+@open_bug("a running owner that is declared lost serves on, if it reaches most memory nodes")
 def test_given_up_nodes_stop_serving_although_they_were_the_majority(tmp_path):
     in_own_process(with_most_memory_nodes_cut_off, tmp_path)
 

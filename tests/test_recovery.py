@@ -127,8 +127,14 @@ def test_nodes_that_stopped_cleanly_and_were_given_up_do_not_vote_when_they_retu
     in_own_process(return_to_an_owner_that_has_not_heard, tmp_path)
 
 
+def refuses_for_fear_of_an_owner(cluster):
+    done = cluster.run("recover", "--accept-loss", check=False)
+    assert "Reopen" not in done.stdout + done.stderr
+    return done.returncode == 1 and "compute-0 may only be cut off" in done.stderr
+
+
 def recover_during_a_partition(folder, spare_is_known):
-    """Returns what the old side answers just after the recovery."""
+    """Returns what the old side answers just after a recovery that took it for stopped."""
     network = Network()
     old_side = ("compute-0", "memory-0", "memory-1")
     with managed_cluster(folder / "cluster") as cluster:
@@ -147,6 +153,8 @@ def recover_during_a_partition(folder, spare_is_known):
             cluster.run("local", "add", "memory")
         network.cut(nodes(cluster, *old_side),
                     [node for node in cluster.nodes() if node["name"] not in old_side])
+        wait_until(lambda: refuses_for_fear_of_an_owner(cluster))
+        cluster.run("node", "lost", "compute-0")
         wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
                                                      check=False).stdout)
         cluster.patient(1).set("z", "new")

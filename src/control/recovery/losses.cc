@@ -477,6 +477,27 @@ absl::Status AwaitEndOfLeases(Console& console, Instant began, Instant& quiet_si
   }
 }
 
+// An owner that is cut off from etcd is not isolated if it reaches most of the memory nodes that it
+// knows, and nothing tells which those are. So only its machine or the operator can rule it out.
+absl::Status CheckNoOwnerIsLeft(const Console& console, const std::string& local_dir) {
+  const Survey& survey = console.survey();
+  std::vector<std::string> copies;
+  std::vector<std::string> owners;
+  for (const std::string& node : SilentNodesToShutOut(console)) {
+    if (const LaneAnswer* lane = survey.FindLane({node})) {
+      if (!lane->stopped && !console.state().IsLost(node)) owners.push_back(node);
+    } else if (!survey.inventories.contains(node) || !survey.inventories.at(node).stopped) {
+      copies.push_back(node);
+    }
+  }
+  if (owners.empty() || copies.size() <= kReplicaCount / 2) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} may only be cut off, and would then go on serving the old data from {}. Mend the "
+      "network, or make sure that each such compute node is stopped, and then run: {}",
+      fmt::join(owners, " and "), fmt::join(copies, " and "),
+      Command("node lost " + owners.front(), local_dir)));
+}
+
 // Without the token of its clean stop, the node's copies do not vote when it returns. So no owner
 // that has missed the recovery finds a quorum in them.
 absl::Status VoidToken(Etcd& etcd, const std::string& node) {
@@ -492,12 +513,13 @@ absl::Status VoidToken(Etcd& etcd, const std::string& node) {
 }
 
 // Leaves the console with a look in which each node to be given up has neither a lease nor a token.
-absl::Status ShutOutSilentNodes(Console& console, Tell tell) {
+absl::Status ShutOutSilentNodes(const Recovery& recovery, Console& console) {
   const Instant began = Now();
   Instant quiet_since = began;
   for (std::set<std::string> voided;;) {
-    WEIR_TRY(AwaitEndOfLeases(console, began, quiet_since, tell));
+    WEIR_TRY(AwaitEndOfLeases(console, began, quiet_since, recovery.tell));
     if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
+    WEIR_TRY(CheckNoOwnerIsLeft(console, recovery.access.local_dir));
     const size_t count_before = voided.size();
     for (const auto& node :
          SilentNodesToGiveUp(console.state(), console.survey(), console.cluster_view())) {
@@ -572,7 +594,7 @@ absl::Status EndSettledRecoveryOrders(Console& console) {
 absl::Status ReopenAll(const Recovery& recovery, Console& console) {
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
-    WEIR_TRY(ShutOutSilentNodes(console, recovery.tell));
+    WEIR_TRY(ShutOutSilentNodes(recovery, console));
     const std::vector<Reopening> reopenings = PlanReopenings(
         console.state(), console.survey(), console.cluster_view(), recovery.access.local_dir,
         recovery.no_unlisted_nodes, recovery.accept_disputed_keys);

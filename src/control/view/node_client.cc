@@ -1,6 +1,9 @@
 #include "control/view/node_client.h"
 
+#include <cerrno>
+
 #include "common/base/lists.h"
+#include "common/io/net/socket.h"
 #include "common/io/security/handshake.h"
 #include "protocol/topology/votes.h"
 
@@ -40,6 +43,8 @@ void NodeClient::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>&
     } else {
       answer.trouble = result.detail;
       answer.refused = result.code == rpc::Code::kUnreachable && !peer.silent;
+      answer.stopped =
+          answer.refused && peer.caller.close_reason() == io::SocketError(ECONNREFUSED);
       answer.denied = absl::IsUnauthenticated(peer.caller.close_reason());
       answer.other_version = io::IsVersionMismatch(peer.caller.close_reason());
     }

@@ -19,6 +19,7 @@ struct Answer {
   bool denied = false;         // The node runs, but one side rejects the other's credentials.
   bool other_version = false;  // It runs, but speaks another version of the protocol.
   Duration delay{};            // Of the reply.
+  bool stopped = false;        // Its machine has said that nothing listens there.
 };
 
 struct LaneAnswer : Answer<wire::Report::Reply> {
