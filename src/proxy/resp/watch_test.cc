@@ -1,7 +1,6 @@
 // What becomes of an EXEC that was refused, or whose WATCH was.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/io/security/users.h"
 #include "proxy/resp/test_rig.h"
@@ -133,6 +132,17 @@ struct RefusedExec : testing::Test {
                                        "..-BUSY.*-EXECABORT"));
   }
 
+  // With commands that lack the last byte of their values.
+  std::vector<Peer*> FillTheLane() {
+    const std::string command = Encoding({"SET", "k", std::string(500 * kKiB, 'v')});
+    std::vector<Peer*> others;
+    for (int i = 0; i < 6; ++i) {
+      others.push_back(&rig.Connect());
+      rig.Ask(*others.back(), "AUTH default\n" + command.substr(0, command.size() - 3));
+    }
+    return others;
+  }
+
   const std::shared_ptr<io::Users> users = std::make_shared<io::Users>();
   CheckedStore store;
   Rig rig;
@@ -171,12 +181,26 @@ TEST_F(RefusedExec, KeepsThemThroughOtherCommandsIfNoneOfItsOwnWasRead) {
   EXPECT_TRUE(is_guarded("MULTI\nMSET {g}log v\nEXEC\n", kOk));
 }
 
-// journal/bug-a-transaction-between-takes-a-kept-watch.md
-TEST_F(RefusedExec, OpenBugKeepsThemThroughOneThatDiffersOnlyInWhatWasNotRead) {
-  AbortForMemory("");
-  is_guarded("MULTI\nMSET {g}other v\nEXEC\n", kOk);
-  const bool kept = is_guarded("MULTI\nMSET {g}log v\nEXEC\n", kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+TEST_F(RefusedExec, KeepsThemThroughOneThatDiffersOnlyInWhatWasNotRead) {
+  const std::string value(kMiB - 1, 'v');
+  const std::string large =
+      "MULTI\n" + Encoding({"MSET", "{g}a", value, "{g}b", "", "{g}c", value}) + "EXEC\n";
+  for (const size_t packet_size : {1021, 65536}) {
+    for (const bool watches : {false, true}) {
+      peer.packet_size = packet_size;
+      is_guarded("WATCH {g}cash\n", kOk);
+      const std::vector<Peer*> others = FillTheLane();
+      ASSERT_THAT(rig.Ask(peer, large), testing::ContainsRegex("OK..-BUSY.*-EXECABORT"));
+      for (Peer* other : others) rig.Ask(*other, "v\r\n");
+      store.AnswerAll();
+
+      if (watches) is_guarded("WATCH {g}other\n", kOk);
+      is_guarded("MULTI\nMSET {g}other v\nEXEC\n", kOk);
+      EXPECT_FALSE(is_guarded("MULTI\nMSET {g}other v\nEXEC\n", kOk));
+      EXPECT_TRUE(is_guarded(large, kOk));
+      EXPECT_FALSE(is_guarded(large, kOk));
+    }
+  }
 }
 
 TEST_F(RefusedExec, EndsThemIfAQueuedCommandWasInvalid) {

@@ -140,7 +140,7 @@ void Enqueue(const Command& command, const Call& call) {
   Request& request = call.request;
   command.run({call.session, kept, request});
   // Also if it is not permitted: the transaction is then doomed, but a resend is known by these.
-  transaction.outline.Add(command.name);
+  transaction.outline.Add(command.name, call.words.subspan(1));
   plan.steps.insert(plan.steps.end(), request.plan.steps.begin(), request.plan.steps.end());
   if (call.session.login) CheckPermission(call);
   if (request.reply.view().starts_with('-')) return;

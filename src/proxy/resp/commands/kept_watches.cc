@@ -4,6 +4,7 @@
 
 #include "common/base/hash.h"
 #include "protocol/wire/operations.h"
+#include "proxy/resp/syntax/argument_hash.h"
 
 namespace weir::resp {
 namespace {
@@ -25,14 +26,21 @@ bool IsSubsequence(std::span<const uint64_t> part, std::span<const uint64_t> who
 
 }  // namespace
 
-void TransactionOutline::Add(std::string_view name) {
+void TransactionOutline::Add(std::string_view name,
+                             std::span<const std::string_view> its_arguments) {
   if (names) names = Hash(name, *names);
+  ArgumentHash hash;
+  for (const std::string_view argument : its_arguments) hash.Add(argument);
+  AddArguments(hash.value());
 }
 
 void TransactionOutline::AddUnread(std::string_view name) {
   is_whole = false;
-  if (name.empty()) names.reset();
-  Add(name);
+  names = names && !name.empty() ? std::optional(Hash(name, *names)) : std::nullopt;
+}
+
+void TransactionOutline::AddArguments(uint64_t hash) {
+  arguments = Hash({reinterpret_cast<const char*>(&hash), sizeof hash}, arguments);
 }
 
 TransactionPrint::TransactionPrint(std::span<const Operation> steps, TransactionOutline outline,
@@ -47,19 +55,33 @@ TransactionPrint::TransactionPrint(std::span<const Operation> steps, Transaction
   for (const Operation& check : *conditions) *conditions_ += HashOf(check, scratch);
 }
 
+bool TransactionPrint::HasOtherConditions(const TransactionPrint& earlier) const {
+  return conditions_.value_or(0) != 0 && earlier.conditions_ && conditions_ != earlier.conditions_;
+}
+
+bool TransactionPrint::HasOtherNames(const TransactionPrint& earlier) const {
+  return earlier.outline_.names && outline_.names != earlier.outline_.names;
+}
+
+bool TransactionPrint::Repeats(const TransactionPrint& earlier) const {
+  if (HasOtherConditions(earlier)) return false;
+  if (earlier.outline_.is_whole) return steps_ == earlier.steps_;
+  return !HasOtherNames(earlier) && outline_.arguments == earlier.outline_.arguments;
+}
+
 bool TransactionPrint::MayRepeat(const TransactionPrint& earlier,
                                  const WatchList& its_watches) const {
-  if (conditions_.value_or(0) != 0 && earlier.conditions_ && conditions_ != earlier.conditions_)
-    return false;
-  if (earlier.outline_.is_whole) return steps_ == earlier.steps_;
-  if (earlier.outline_.names && outline_.names != earlier.outline_.names) return false;
-  return group_ == Hash(its_watches.group()) && IsSubsequence(earlier.steps_, steps_);
+  return !earlier.outline_.is_whole && !HasOtherConditions(earlier) && !HasOtherNames(earlier) &&
+         group_ == Hash(its_watches.group()) && IsSubsequence(earlier.steps_, steps_);
 }
 
 void KeptWatches::Keep(TransactionPrint print, std::shared_ptr<WatchList> watches) {
   std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.watches->spent() || print.MayRepeat(entry.print, *entry.watches);
+    return entry.watches->spent() || print.Repeats(entry.print);
   });
+  for (Entry& entry : entries_) {
+    if (print.MayRepeat(entry.print, *entry.watches)) entry.lends = false;
+  }
   entries_.push_back({std::move(print), std::move(watches)});
   size_ = 0;
   for (const Entry& entry : entries_) size_ += entry.size();
@@ -69,11 +91,19 @@ void KeptWatches::Keep(TransactionPrint print, std::shared_ptr<WatchList> watche
   }
 }
 
-std::shared_ptr<WatchList> KeptWatches::Find(const TransactionPrint& print) const {
-  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return entry.watches->expects_resend() && print.MayRepeat(entry.print, *entry.watches);
-  });
-  return found != entries_.end() ? found->watches : nullptr;
+std::shared_ptr<WatchList> KeptWatches::Find(const TransactionPrint& print) {
+  for (const Entry& entry : entries_) {
+    if (entry.watches->expects_resend() && print.Repeats(entry.print)) return entry.watches;
+  }
+  for (Entry& entry : entries_) {
+    if (!entry.lends || !entry.watches->expects_resend() ||
+        !print.MayRepeat(entry.print, *entry.watches)) {
+      continue;
+    }
+    if (!entry.lent) entry.lent = std::make_shared<WatchList>(*entry.watches);
+    if (entry.lent->expects_resend()) return entry.lent;
+  }
+  return nullptr;
 }
 
 bool KeptWatches::ExpectsResend() const {

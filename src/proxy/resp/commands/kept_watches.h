@@ -11,12 +11,14 @@ namespace weir::resp {
 
 // Which commands a transaction has, as far as that is known even of those refused unread.
 struct TransactionOutline {
-  void Add(std::string_view name);
-  // The name is empty if not even that was read.
+  void Add(std::string_view name, std::span<const std::string_view> its_arguments);
+  // The name is empty if not even that was read. The arguments follow once they have been skipped.
   void AddUnread(std::string_view name);
+  void AddArguments(uint64_t hash);
 
   bool is_whole = true;               // Otherwise some steps are missing.
   std::optional<uint64_t> names = 0;  // Their hash, if all are known.
+  uint64_t arguments = 0;             // The hash of all.
 };
 
 // What was seen of a transaction, by which it is known if it comes again.
@@ -27,10 +29,17 @@ class TransactionPrint {
                    std::optional<std::span<const Operation>> conditions);
 
   // Not if it has conditions of its own, since a nil would then pass for a verdict on those.
+  bool Repeats(const TransactionPrint& earlier) const;
+  // Whether it differs at most in commands of the earlier one that were refused unread. Its client
+  // may have made those smaller, or it may be another transaction.
   bool MayRepeat(const TransactionPrint& earlier, const WatchList& its_watches) const;
+  bool is_whole() const { return outline_.is_whole; }
   size_t size() const { return steps_.size() * sizeof(uint64_t); }
 
  private:
+  bool HasOtherConditions(const TransactionPrint& earlier) const;
+  bool HasOtherNames(const TransactionPrint& earlier) const;
+
   // All are hashes.
   std::vector<uint64_t> steps_;
   uint64_t group_ = 0;
@@ -45,7 +54,7 @@ class KeptWatches {
   // For each EXEC that follows a WATCH. The list is told later how it ended.
   void Keep(TransactionPrint print, std::shared_ptr<WatchList> watches);
   // For an EXEC that follows none. Null unless it repeats one that failed.
-  std::shared_ptr<WatchList> Find(const TransactionPrint& print) const;
+  std::shared_ptr<WatchList> Find(const TransactionPrint& print);
   bool ExpectsResend() const;
 
   // About the memory that it takes.
@@ -55,8 +64,12 @@ class KeptWatches {
   struct Entry {
     TransactionPrint print;
     std::shared_ptr<WatchList> watches;
+    // A transaction that only may be the resend gets a copy, and can end only that.
+    bool lends = true;
+    std::shared_ptr<WatchList> lent;
 
-    size_t size() const { return print.size() + watches->size(); }
+    // With room for that copy.
+    size_t size() const { return print.size() + watches->size() * (print.is_whole() ? 1 : 2); }
   };
 
   std::vector<Entry> entries_;  // The oldest first.

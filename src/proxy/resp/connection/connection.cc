@@ -223,6 +223,10 @@ bool Connection::Parse(std::string_view& input) {
   const Parser::Verdict verdict = parser_.Next(input, AllowanceOf(session_).parser);
   parsed_size_ += size_before - input.size();
   if (verdict != kIncomplete) next_start_ = std::exchange(next_end_, parsed_size_);
+  if (verdict == kNothing) {
+    const std::optional<uint64_t> hash = parser_.TakeSkippedHash();
+    if (hash && session_.transaction) session_.transaction->outline.AddArguments(*hash);
+  }
   if (verdict == kIncomplete || verdict == kNothing) return verdict == kNothing;
 
   commands_total.Add();

@@ -143,14 +143,18 @@ Parser::Verdict Parser::Skip(std::string_view& input, const Limits& limits) {
   }
   const size_t size = std::min(skip_size_, input.size());
   // If the length was a lie, what follows is the rest of a value, and must not be run.
-  for (size_t i = std::max(skip_size_, kLineEnd.size()) - kLineEnd.size(); i < size; ++i) {
+  const size_t word_left = std::max(skip_size_, kLineEnd.size()) - kLineEnd.size();
+  for (size_t i = word_left; i < size; ++i) {
     if (input[i] != kLineEnd[kLineEnd.size() - (skip_size_ - i)]) {
       return Fail("a bulk string is longer than announced");
     }
   }
-  input.remove_prefix(size);
   skip_size_ -= size;
+  if (!skips_name_) arguments_.Add(input.substr(0, std::min(size, word_left)), skip_size_ == 0);
+  input.remove_prefix(size);
+  skips_name_ = skips_name_ && skip_size_ > 0;
   skipping_ = skip_size_ > 0 || words_left_ > 0;
+  if (!skipping_) skipped_hash_ = std::exchange(arguments_, {}).value();
   return Verdict::kNothing;
 }
 
@@ -177,6 +181,10 @@ inline std::optional<Parser::Verdict> Parser::ReadHeader(std::string_view input,
 
 Parser::Verdict Parser::Refuse(std::string_view& input, std::string_view problem) {
   skipped_name_ = extents_.empty() ? "" : input.substr(extents_[0].offset, extents_[0].size);
+  skips_name_ = extents_.empty();
+  for (size_t i = 1; i < extents_.size(); ++i) {
+    arguments_.Add(input.substr(extents_[i].offset, extents_[i].size));
+  }
   Use(input);
   extents_.clear();
   skipping_ = true;

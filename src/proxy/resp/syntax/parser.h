@@ -5,9 +5,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/base/types.h"
+#include "proxy/resp/syntax/argument_hash.h"
 #include "weir/types.h"
 
 namespace weir::resp {
@@ -49,6 +51,8 @@ class Parser {
   std::string_view problem() const { return problem_; }
   // Of a command that is being skipped, or empty. Valid as long as words().
   std::string_view skipped_name() const { return skipped_name_; }
+  // The ArgumentHash of a command, if that verdict has skipped the last of it.
+  std::optional<uint64_t> TakeSkippedHash() { return std::exchange(skipped_hash_, std::nullopt); }
 
   // Gives up on the array that Next() found incomplete, as if it were too large. False if it was
   // something else.
@@ -82,6 +86,9 @@ class Parser {
 
   bool skipping_ = false;
   size_t skip_size_ = 0;  // What is left of the word being skipped.
+  bool skips_name_ = false;
+  ArgumentHash arguments_;  // Those that were skipped so far.
+  std::optional<uint64_t> skipped_hash_;
 
   std::string unquoted_;
   std::vector<std::string_view> words_;
