@@ -91,12 +91,17 @@ void PauseGate::Release() {
 void PauseGate::OnDelay() {
   Release();
   const Instant now = loop_.now();
+  const Instant confirmed = lease_periods_.confirmed();
+  if (std::exchange(confirmed_, confirmed) != confirmed) progress_at_ = now;
+  const auto is_hopeless = [&](const Held& request) {
+    return now - std::max(request.since, progress_at_) >= kPatience;
+  };
   const auto is_served = [this](const Held& request) {
     return request.range == 0 || probe_(request.range);
   };
   const auto is_late = [now](const Held& request) { return now - request.since >= kDelayPeriod; };
   while (!held_.empty() && is_late(held_.front()) &&
-         (now - held_.front().since >= kPatience || !is_served(held_.front()))) {
+         (is_hopeless(held_.front()) || !is_served(held_.front()))) {
     server_.Fail(Pop().to, rpc::Code::kRetry, "the node is out of touch with the memory nodes");
   }
   for (const Held& request : held_.items() | std::views::take_while(is_late)) is_served(request);

@@ -66,7 +66,7 @@ class PauseGate {
     Place place;        // If it is a write.
     Instant since;
   };
-  // It gets kRetry if that takes long.
+  // It gets kRetry if the witnesses fall silent. Far ones may take any time.
   void Hold(Held request);
 
  private:
@@ -93,6 +93,8 @@ class PauseGate {
   Fifo<Held> held_;
   const rpc::ReplyTo* resumed_ = nullptr;
   bool awaiting_ = false;
+  Instant confirmed_;                                              // As last seen.
+  Instant progress_at_;                                            // When that last changed.
   io::Deferred question_{loop_, [this] { AwaitConfirmation(); }};  // One does for a whole turn.
   io::Timer delay_timer_{loop_, [this] { OnDelay(); }};
   Lifetime lifetime_;

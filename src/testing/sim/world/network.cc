@@ -58,6 +58,11 @@ Duration Network::CutUntil(const Host& from, const Host& to) const {
   return cut == cuts_.end() ? Duration::zero() : cut->second;
 }
 
+Duration Network::LagOf(const Host& from, const Host& to) const {
+  const auto lag = lags_.find({&from, &to});
+  return lag != lags_.end() ? lag->second : 0ns;
+}
+
 void Network::Reset(const Host& host, uint64_t odds) {
   std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
   for (const auto& weak : sockets_) {

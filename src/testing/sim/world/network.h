@@ -30,6 +30,9 @@ class Network {
   // In one direction.
   void Cut(const Host& from, const Host& to, Duration until);
   Duration CutUntil(const Host& from, const Host& to) const;
+  // Likewise. All that is sent from now on takes so long at least.
+  void SetLag(const Host& from, const Host& to, Duration lag) { lags_[{&from, &to}] = lag; }
+  Duration LagOf(const Host& from, const Host& to) const;
   // Breaks about one in `odds` of the host's connections. The two ends find out at different times.
   void Reset(const Host& host, uint64_t odds);
 
@@ -60,6 +63,7 @@ class Network {
   Tap tap_ = [](auto stream, io::Service /*service*/, bool /*accepted*/) { return stream; };
   std::map<std::string, Port> ports_;
   std::map<std::pair<const Host*, const Host*>, Duration> cuts_;  // Never iterated.
+  std::map<std::pair<const Host*, const Host*>, Duration> lags_;  // Likewise.
   std::vector<std::weak_ptr<Socket>> sockets_;
 };
 

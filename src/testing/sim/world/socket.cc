@@ -108,7 +108,8 @@ void Socket::Send() {
     const bool cut = world.chance().OneIn(physics.fragment_odds);
     const size_t piece = cut ? world.chance().Spread(1, count) : count;
     count -= piece;
-    last_arrival_ = network_.ArrivalTime(last_arrival_, piece);
+    const Duration earliest = world.now() + network_.LagOf(host_, target->host_);
+    last_arrival_ = network_.ArrivalTime(std::max(last_arrival_, earliest), piece);
     world.At(last_arrival_, [target, &from = host_, piece] { target->Arrive(from, piece); });
   }
   if ((std::exchange(left_over_, !output_.empty()) || paused_) && output_.empty()) {
