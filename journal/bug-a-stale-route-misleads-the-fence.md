@@ -1,4 +1,4 @@
-# A stale route misled the fence
+# A stale route misled the fence (partly open)
 
 **Found by** an independent tester (a model), who read the core. A developer (a model) reproduced it in the simulator.
 
@@ -12,11 +12,15 @@ Quorums of successive sets overlap, so a node that reaches a quorum of an old se
 
 A dead node takes nothing back. So a silent node's set counts only while all its members name it, or one later failure would fence the whole cluster.
 
-**Not chosen.** A version in each route would order them, but would not help the node that has yet to hear of a change.
+A freed copy named no set. So a node was still misled if two copies moved and were freed while it heard nobody, and it then reached only the old nodes. A developer (a model) reproduced that in the simulator too.
+A memory node now also names the last sets of its freed copies, with their ages. A compute node counts those that went while it heard neither that node nor all quorums, until a quorum of each has answered or etcd has told it the routes.
 
-**Cost.** A new field in a lease message, which nodes of 0.3 neither send nor get. One more round trip for each change of a set. A left-over copy's set counts until the copy is freed,
+**Not chosen.** A version in each route would order them, but would not help the node that has yet to hear of a change.
+To refuse all writes after a gap until etcd answers would need no new field, but would let any stall stop a node while etcd is down.
+
+**Cost.** Two new fields in a lease message. Nodes of 0.3 know neither, and those of 0.4.0 only the first. One more round trip for each change of a set. A left-over copy's set counts until the copy is freed,
 so the fence that follows a recovery may come only then, and the return of such a copy without its peers causes one.
 
-**What remains.** A freed copy names no set. A compute node could still be misled if two copies of a range move and are freed while it hears from no memory node and not from etcd, and it then reaches only the old nodes.
+**What remains.** The freed sets are kept in memory, as storing them needs a new level. So the last case is left if the old nodes also restart before the compute node hears them, or run 0.4.0.
 
-**Tests.** `src/testing/sim/scenarios/abandoned_writes_test.cc` has both cases, which failed without the fix. `src/protocol/lease/roll_call_test.cc` has the rule for silent nodes.
+**Tests.** `src/testing/sim/scenarios/abandoned_writes_test.cc` has all three cases, which failed without their fixes, and `OpenBugNoneLandsIfTheirNodesHaveRestartedToo`. `src/protocol/lease/roll_call_test.cc` has the rules for silent nodes and missed sets.

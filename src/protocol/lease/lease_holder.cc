@@ -19,6 +19,8 @@ constexpr Duration kDoubtSpacing = 100ms;
 constexpr int kPostponedSteps = 4;
 // After a partition, TCP alone would take about as long again to resend.
 constexpr size_t kEchoesOwedMax = 6;
+// etcd has a range's new set within this time.
+constexpr Duration kRouteDelayMax = 3s;
 constexpr Duration kDialSpacing = 20ms;
 // A node that has only stalled answers on its other connections by then, so they are not reset.
 constexpr Duration kRegainDelay = 20ms;
@@ -187,6 +189,7 @@ void LeaseHolder::DoBackgroundTasks() {
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
   }
   CountEchoes();
+  roll_call_.ForgetMissedBefore(directory_.isolation().etcd_heard_at() - kRouteDelayMax);
   WithholdStrandedClaims();
   ChooseWatchers();
   for (auto& [node, link] : links_) {
@@ -245,10 +248,13 @@ void LeaseHolder::ChooseWatchers() {
   std::ranges::stable_sort(ranking, {}, [&](const Link* link) {
     return std::pair(!link->answered, turns.at(link->node));
   });
+  std::vector<std::string> regulars;
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
     ranking[rank]->watches = rank < kWatcherCount;
     ranking[rank]->stands_by = rank < 2 * kWatcherCount;
+    if (ranking[rank]->watches && ranking[rank]->answered) regulars.push_back(ranking[rank]->node);
   }
+  lease_periods_.SetRegulars(std::move(regulars));
 }
 
 // All nodes tend to choose the same, so that a fail-over's routes travel in few sends.
@@ -369,6 +375,24 @@ void LeaseHolder::Regain(Link& link) {
   }
 }
 
+// The gap is timed by the other clock, as this one may have stood still. One that has started anew
+// is far from its last reading.
+void LeaseHolder::NoteMissedSets(Link& link, const wire::Renewed& renewed) {
+  const Instant now = loop_.ExactNow();
+  const std::optional<uint64_t> last = std::exchange(link.clock, renewed.clock);
+  const uint64_t gap = last ? renewed.clock - *last : (now - started_).count();
+  if (gap < static_cast<uint64_t>(LeasePeriods::LengthFor(timeout_).count())) return;
+  for (const wire::FreedSet& set : renewed.freed_sets.value) {
+    if (set.age >= std::min<uint64_t>(gap, INT64_MAX)) continue;
+    if (last_contact_.unreached.empty() &&
+        lease_periods_.UnbrokenSince(now - Duration(set.age)) != kNoLeasePeriod) {
+      continue;
+    }
+    roll_call_.OnMissed(set.members, now);
+    for (const std::string& node : set.members) LinkTo(node);
+  }
+}
+
 void LeaseHolder::Handle(Link& link, const wire::Renewed& renewed) {
   const Reading reading{renewed.clock, Instant(Duration(static_cast<int64_t>(renewed.asked))),
                         loop_.ExactNow()};
@@ -380,6 +404,7 @@ void LeaseHolder::Handle(Link& link, const wire::Renewed& renewed) {
       for (const std::string& node : members) LinkTo(node);
     }
   }
+  NoteMissedSets(link, renewed);
   const std::optional<Contact> contact = roll_call_.OnAnswer(link.node, reading.asked);
   if (!contact) return;
   last_contact_ = *contact;

@@ -87,6 +87,7 @@ class LeaseHolder {
     Instant asked_at;                    // For an echo, last.
     std::deque<Instant> echo_questions;  // The open ones on this connection.
     Instant echoed_at = Instant::min();  // When the last answered one was asked.
+    std::optional<uint64_t> clock;       // In its last answer to a renewal.
     Instant used_until;
     bool watches = false;
     bool stands_by = false;  // As a witness, for when the watchers are late.
@@ -133,6 +134,8 @@ class LeaseHolder {
   Link* Herald();
   void BeatBriskly();
   void AskForRenewal(Instant asked, LeasePeriods::Urgency urgency);
+  // Those of copies that were freed while this node heard neither that one nor all quorums.
+  void NoteMissedSets(Link& link, const wire::Renewed& renewed);
   void TellWaiters(const std::optional<Contact>& contact);
   wire::Beat NextBeat(const Link& link) const;
   void Dial(Link& link);
@@ -151,6 +154,7 @@ class LeaseHolder {
   Directory& directory_;
   const std::string node_;
   const Duration timeout_;
+  const Instant started_ = loop_.ExactNow();
   std::vector<LaneEntry> lanes_;
   std::map<std::string, Link> links_;
   Claims claims_;

@@ -76,12 +76,27 @@ void LeaseMonitor::Handle(Session& session, const wire::Beat& beat) {
   if (beat.wants_echo) session.Send(wire::Echo{});
 }
 
+std::vector<wire::FreedSet> LeaseMonitor::FreedSets() {
+  const Instant now = loop_.ExactNow();
+  const std::map<uint64_t, Instant> known = std::exchange(freed_at_, {});
+  std::vector<wire::FreedSet> sets;
+  for (const auto& [members, version] : replica_sets_.Freed()) {
+    const Instant at = freed_at_[version] = known.contains(version) ? known.at(version) : now;
+    sets.push_back({members, static_cast<uint64_t>((now - at).count())});
+  }
+  return sets;
+}
+
 void LeaseMonitor::Handle(Session& session, const wire::Renewal& renewal) {
   wire::Renewed renewed;
   renewed.asked = renewal.asked;
   renewed.clock = clock_.Read();
   const uint64_t version = replica_sets_.version();
-  if (session.told_version != version) renewed.replica_sets.value = replica_sets_.All();
+  if (session.told_version != version) {
+    // In this order, a copy that goes meanwhile is in at least one.
+    renewed.replica_sets.value = replica_sets_.All();
+    renewed.freed_sets.value = FreedSets();
+  }
   if (session.Send(renewed)) session.told_version = version;
 }
 

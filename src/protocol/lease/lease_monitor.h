@@ -69,6 +69,8 @@ class LeaseMonitor {
   void Handle(Session& session, const wire::Served& served);
   void Handle(Session& session, wire::Vacancy vacancy);
   void Close(Session& session);
+  // Their ages count from when they were first asked for, which errs young.
+  std::vector<wire::FreedSet> FreedSets();
 
   // Demands a beat of the node, which a client doubts or a watcher finds overdue.
   void Hurry(const std::string& node, bool is_overdue);
@@ -86,6 +88,7 @@ class LeaseMonitor {
   io::Loop& loop_;
   const Clock clock_{loop_};
   const ReplicaSets& replica_sets_;
+  std::map<uint64_t, Instant> freed_at_;  // By the version of those.
   VisitReplicas visit_replicas_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;

@@ -10,6 +10,8 @@ namespace weir::lease {
 namespace {
 
 constexpr Duration kSpacingMax = 250ms;
+// A witness that is later may be dead, and requests must not wait for it.
+constexpr Duration kRegularsPatience = 10ms;
 
 Counter fences("weir_lease_fences_total",
                "Times that this node was fenced for having lost its lease");
@@ -120,9 +122,28 @@ Instant LeasePeriods::SpannedFrom(Instant time) const {
   return ends.size() >= witness_count_ ? ends[witness_count_ - 1] : Instant::min();
 }
 
+Instant LeasePeriods::AgreedOf(Instant until) {
+  Instant agreed = until;
+  for (const std::string& witness : regulars_) {
+    const auto detector = pause_detectors_.find(witness);
+    if (detector == pause_detectors_.end()) continue;
+    const Instant spanned = detector->second.span().until;
+    if (spanned >= confirmed() - kRegularsPatience) agreed = std::min(agreed, spanned);
+  }
+  agreed = std::clamp(std::max(agreed, excused_until_), confirmed(), until);
+  if (agreed >= awaited_until_) regulars_timer_.Cancel();
+  if (agreed < until && !regulars_timer_.armed()) {
+    awaited_until_ = until;
+    regulars_timer_.At(loop_.ExactNow() + kRegularsPatience);
+  }
+  return agreed;
+}
+
 void LeasePeriods::Confirm() {
   Instant until = SpannedFrom(confirmed());
-  if (until <= confirmed()) {
+  if (until > confirmed()) {
+    until = AgreedOf(until);
+  } else {
     const Instant now = loop_.ExactNow();
     if (SpannedFrom(now) <= confirmed()) return;
     // A pause from before the lease period need not end it.

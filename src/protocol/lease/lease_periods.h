@@ -26,7 +26,8 @@ inline constexpr LeasePeriod kNoLeasePeriod = 0;
 // the expiry and the exceptions to its owner, which does.
 //
 // A pause may also stop this process's clock. Only the witnesses' clocks show that, so a stretch
-// that too few of them span counts as such a pause.
+// that too few of them span counts as such a pause. Those that answer first may have shared it, so
+// their word waits a little for the others'.
 class LeasePeriods {
  public:
   // At the default time-out it is 90 ms, and a silence of up to 65 ms ends no lease period.
@@ -55,6 +56,8 @@ class LeasePeriods {
   void Watch(io::Loop& loop);
   void WatchDoor(io::Loop& door);
 
+  // Those that are asked every question, and are in touch.
+  void SetRegulars(std::vector<std::string> witnesses) { regulars_ = std::move(witnesses); }
   void OnReading(const std::string& witness, const Reading& reading);
   void OnContact(const Contact& contact);
   // The next question follows the last within kBriskSpacing.
@@ -91,6 +94,8 @@ class LeasePeriods {
   void AskNow(Urgency urgency);
   // Until when enough witnesses rule out a pause since then.
   Instant SpannedFrom(Instant time) const;
+  // How much of that the regulars have agreed to, but for those that are late.
+  Instant AgreedOf(Instant until);
   void Confirm();
   void ServeWaiters();
   Duration spacing() const;
@@ -113,6 +118,13 @@ class LeasePeriods {
   Instant published_at_;  // Of the last lease period.
   // Since when witnesses have spanned only stretches that begin after `confirmed_`.
   std::optional<Instant> gap_since_;
+  std::vector<std::string> regulars_;
+  Instant awaited_until_;  // What the other witnesses spanned when the wait for a regular began.
+  Instant excused_until_;  // The same, of the last wait that ran out.
+  io::Timer regulars_timer_{loop_, [this] {
+                              excused_until_ = awaited_until_;
+                              Confirm();
+                            }};
   std::vector<Waiter> waiters_;
   io::Timer timer_;
 

@@ -16,10 +16,33 @@ bool RollCall::Node::IsSilentAt(Instant asked) const { return owes_since <= aske
 
 // A node that is gone for good takes nothing back, so its word stands only while its peers agree.
 bool RollCall::ReplicaSet::CountsAt(Instant asked) const {
-  return routed || std::ranges::all_of(members, &Member::names_set) ||
+  return routed || missed_at || std::ranges::all_of(members, &Member::names_set) ||
          std::ranges::any_of(members, [asked](const Member& member) {
            return member.names_set && !member.node->second.IsSilentAt(asked);
          });
+}
+
+bool RollCall::ReplicaSet::HasQuorumAt(Instant asked) const {
+  size_t count = 0;
+  for (const Member& member : members) {
+    if (member.node->second.answered >= asked) count += member.votes;
+  }
+  return count >= needed;
+}
+
+template <class Test>
+void RollCall::ForgetMissedIf(Test is_settled) {
+  bool forgot_any = false;
+  for (auto& [members, set] : sets_) {
+    if (!set.missed_at || !is_settled(set)) continue;
+    set.missed_at.reset();
+    forgot_any = true;
+  }
+  if (forgot_any) DropUnusedSets();
+}
+
+void RollCall::ForgetMissedBefore(Instant time) {
+  ForgetMissedIf([time](const ReplicaSet& set) { return *set.missed_at < time; });
 }
 
 void RollCall::SetReplicaSets(const std::set<Members>& sets) {
@@ -56,7 +79,8 @@ RollCall::ReplicaSet& RollCall::SetOf(const Members& members) {
 void RollCall::DropUnusedSets() {
   std::erase_if(sets_, [](const auto& entry) {
     const ReplicaSet& set = entry.second;
-    if (set.routed || std::ranges::any_of(set.members, &Member::names_set)) return false;
+    if (set.routed || set.missed_at || std::ranges::any_of(set.members, &Member::names_set))
+      return false;
     for (const Member& member : set.members) --member.node->second.set_count;
     return true;
   });
@@ -82,6 +106,7 @@ std::optional<Contact> RollCall::OnAnswer(const std::string& node, Instant asked
   if (!contact) return std::nullopt;
   if (contact->unreached.empty()) complete_at_ = asked;
   last_ = *contact;
+  ForgetMissedIf([](const ReplicaSet& set) { return set.HasQuorumAt(*set.missed_at); });
   return contact;
 }
 
@@ -93,10 +118,9 @@ std::optional<Contact> RollCall::ContactAt(Instant asked) const {
   bool reaches_any = false;
   for (const auto& [members, set] : sets_) {
     knows_any = knows_any || set.routed;
-    size_t count = 0;
-    for (const Member& member : set.members) count += has_answered(*member.node) ? member.votes : 0;
-    reaches_any = reaches_any || (set.routed && count >= set.needed);
-    if (count >= set.needed || !set.CountsAt(asked)) continue;
+    const bool has_quorum = set.HasQuorumAt(asked);
+    reaches_any = reaches_any || (set.routed && has_quorum);
+    if (has_quorum || !set.CountsAt(asked)) continue;
     for (const Member& member : set.members) {
       if (has_answered(*member.node)) continue;
       if (!member.node->second.IsSilentAt(asked)) return std::nullopt;

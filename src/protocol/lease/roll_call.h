@@ -13,7 +13,8 @@ namespace weir::lease {
 //
 // A route may be out of date, so the sets that the memory nodes name count too. Quorums of
 // successive sets overlap, and each set is applied by a quorum before the next is logged. So a
-// quorum of an old set names a later one.
+// quorum of an old set names a later one. If those copies are gone, their nodes say which set they
+// had last.
 class RollCall {
  public:
   using Members = std::vector<std::string>;
@@ -22,6 +23,11 @@ class RollCall {
   void SetReplicaSets(const std::set<Members>& sets);
   // Those of all that node's copies.
   void OnNamed(const std::string& node, const std::vector<Members>& sets);
+  // The last set of a copy that was freed unseen. It counts until a quorum of it has answered, and
+  // so named the next.
+  void OnMissed(const Members& members, Instant now) { SetOf(members).missed_at = now; }
+  // For those that the routes have since made up for.
+  void ForgetMissedBefore(Instant time);
   bool HoldsReplicas(const std::string& node) const;
 
   void OnAsked(const std::string& node, Instant asked);
@@ -46,14 +52,18 @@ class RollCall {
 
   struct ReplicaSet {
     bool CountsAt(Instant asked) const;
+    bool HasQuorumAt(Instant asked) const;
 
     std::vector<Member> members;
     size_t needed = 0;
     bool routed = false;
+    std::optional<Instant> missed_at;
   };
 
   ReplicaSet& SetOf(const Members& members);
   void DropUnusedSets();
+  template <class Test>
+  void ForgetMissedIf(Test is_settled);
   std::optional<Contact> ContactAt(Instant asked) const;
 
   Nodes nodes_;

@@ -64,5 +64,23 @@ TEST_F(RollCallTest, ASetThatOnlyADeadNodeNamesDoesNotCount) {
   EXPECT_EQ(Round("bc"), "");
 }
 
+TEST_F(RollCallTest, AMissedSetCountsUntilAQuorumOfItHasAnswered) {
+  roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  roll_call_.OnMissed({"b", "d", "e"}, now_);
+  EXPECT_EQ(Settle("ab"), "de");
+  EXPECT_EQ(Round("abd"), "");
+  EXPECT_EQ(Round("ab"), "");
+  EXPECT_FALSE(roll_call_.HoldsReplicas("d"));
+}
+
+TEST_F(RollCallTest, OrUntilTheRoutesAreNewer) {
+  roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  roll_call_.OnMissed({"b", "d", "e"}, now_);
+  roll_call_.ForgetMissedBefore(now_);
+  EXPECT_EQ(Settle("ab"), "de");
+  roll_call_.ForgetMissedBefore(now_);
+  EXPECT_EQ(Round("ab"), "");
+}
+
 }  // namespace
 }  // namespace weir::lease

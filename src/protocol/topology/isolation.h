@@ -19,6 +19,11 @@ class Isolation {
 
   // The node has learnt all that etcd held then. One that is never told this is never isolated.
   void HearEtcd(Instant at) { etcd_until_ = at + kPatience; }
+  // The clock's start if it never has.
+  Instant etcd_heard_at() const {
+    const Instant until = etcd_until_;
+    return until == Instant::max() ? Instant() : until - kPatience;
+  }
 
   // One for each memory node that is not declared lost.
   void HearMemoryNodes(std::vector<Instant> times) {

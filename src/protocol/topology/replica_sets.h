@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -22,10 +23,11 @@ class ReplicaSets {
       copy_counts_.erase(counted);
       ++version_;
     }
+    if (members.empty()) NoteFreed(counted);
     counted = members;
   }
 
-  // Rises whenever All() changes. It is never 0.
+  // Rises whenever All() or Freed() changes. It is never 0.
   uint64_t version() const { return version_; }
   std::vector<Members> All() const {
     const std::lock_guard lock(mutex_);
@@ -34,11 +36,25 @@ class ReplicaSets {
     for (const auto& [members, count] : copy_counts_) sets.push_back(members);
     return sets;
   }
+  // The last sets of the latest copies that have gone, each with the version at which one last did.
+  std::map<Members, uint64_t> Freed() const {
+    const std::lock_guard lock(mutex_);
+    return freed_;
+  }
 
  private:
+  static constexpr size_t kFreedCountMax = 256;
+
+  void NoteFreed(const Members& members) {
+    freed_[members] = ++version_;
+    if (freed_.size() <= kFreedCountMax) return;
+    freed_.erase(std::ranges::min_element(freed_, {}, [](const auto& set) { return set.second; }));
+  }
+
   std::atomic<uint64_t> version_ = 1;
   mutable std::mutex mutex_;
   std::map<Members, size_t> copy_counts_;
+  std::map<Members, uint64_t> freed_;
 };
 
 }  // namespace weir

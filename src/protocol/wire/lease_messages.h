@@ -101,6 +101,15 @@ struct Renewal {
   WEIR_FIELDS(asked)
 };
 
+// The last replica set of a copy that is gone.
+struct FreedSet {
+  std::vector<std::string> members;
+  uint64_t age = 0;  // In nanoseconds.
+  WEIR_FIELDS(members, age)
+
+  bool operator==(const FreedSet&) const = default;
+};
+
 // The rest come from the memory node.
 struct Renewed {
   static constexpr LeaseMessage kType = LeaseMessage::kRenewed;
@@ -109,7 +118,9 @@ struct Renewed {
   Fixed64 clock;  // The memory node's, in nanoseconds from a random start.
   // Those of all its copies, at first and whenever they have changed.
   Since<12, std::optional<std::vector<std::vector<std::string>>>, IfUnknown::kOmit> replica_sets;
-  WEIR_FIELDS(asked, clock, replica_sets)
+  // With those, the latest ones since its start.
+  Since<13, std::vector<FreedSet>, IfUnknown::kOmit> freed_sets;
+  WEIR_FIELDS(asked, clock, replica_sets, freed_sets)
 };
 
 struct Echo {

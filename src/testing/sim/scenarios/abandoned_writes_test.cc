@@ -1,5 +1,7 @@
 // A proxy's client gives a write up after one lease period, and writes the key by another way.
 
+#include <gtest/gtest-spi.h>
+
 #include "testing/sim/actors/front_end.h"
 #include "testing/sim/checks/holding.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -62,12 +64,40 @@ class Stage {
     scene_.compute(1).directory()->Learn(scene_.first);
   }
 
-  void AbandonAWrite() {
+  // From memory-0 and memory-1, which free theirs. The witness hears only those in `heard`.
+  void MoveTwoCopiesUnseen(unsigned heard, bool restarts_old_nodes = false) {
+    const Duration end = scene_.now() + 6s;
+    for (size_t index = 0; index < kMemoryCount; ++index) {
+      if (((heard >> index) & 1) != 0) continue;
+      scene_.CutOff(scene_.compute(1), scene_.memory(index), end - scene_.now());
+      scene_.CutOff(scene_.memory(index), scene_.compute(1), end - scene_.now());
+    }
+    // What the old nodes have sent meanwhile is lost with their connections.
+    scene_.After(5s, [this] { network_.Reset(scene_.compute(1).host(), /*odds=*/1); });
+    ASSERT_TRUE(scene_.Call(wire::Reconfigure{1, kFirstSet, {"memory-2", "memory-3", "memory-4"}}));
+    scene_.Pass(2s);
+    for (const size_t index : {0, 1}) {
+      ASSERT_TRUE(scene_.Call(wire::Evict{1, scene_.memory(index).name()}));
+      scene_.Pass(500ms);
+      ASSERT_FALSE(scene_.Holds(index, 1));
+      if (!restarts_old_nodes) continue;
+      scene_.memory(index).Kill();
+      scene_.memory(index).Start();
+    }
+    Partition(0b11, end - scene_.now() + 1500ms);
+    scene_.Pass(end - scene_.now() + 1s);
+  }
+
+  std::string AfterAnAbandonedWrite() {
     Send("started");
     scene_.Pass(kLength);
     scene_.Put("trip", "completed");
     scene_.Pass(3s);
-    EXPECT_EQ(scene_.Get("trip"), "completed");
+    return scene_.Get("trip");
+  }
+
+  void AbandonAWrite() {
+    EXPECT_EQ(AfterAnAbandonedWrite(), "completed");
     EXPECT_EQ(outcome_, Status::Code::kBusy);
     Send("again");
     scene_.Pass(1s);
@@ -122,6 +152,23 @@ TEST_F(AbandonedWrites, NoneLandsAfterAPartitionThatBeginsAsAMoveEnds) {
   stage.Partition(0b101, 800ms);
   stage.BringBackTheFirstRouteAfter(2ms);
   stage.AbandonAWrite();
+}
+
+TEST_F(AbandonedWrites, NoneLandsThroughANodeThatReachesOnlyFreedCopies) {
+  for (const unsigned heard : {0b00U, 0b01U, 0b10U, 0b11U}) {
+    SCOPED_TRACE(fmt::format("it heard {:02b}", heard));
+    Stage stage;
+    stage.MoveTwoCopiesUnseen(heard);
+    stage.AbandonAWrite();
+  }
+}
+
+// journal/bug-a-stale-route-misleads-the-fence.md
+TEST_F(AbandonedWrites, OpenBugNoneLandsIfTheirNodesHaveRestartedToo) {
+  Stage stage;
+  stage.MoveTwoCopiesUnseen(0, /*restarts_old_nodes=*/true);
+  const std::string last = stage.AfterAnAbandonedWrite();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last, "completed"), "started");
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {

@@ -1,6 +1,8 @@
 // An owner's machine is paused together with its clock, and nobody takes its range. So by that
 // clock the deadline of a write from before the pause is still ahead.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -39,6 +41,11 @@ class Stage {
     for (Thread* thread : node.process()->threads()) thread->StallUntil(scene_.now() + kPause);
   }
 
+  // Only its answers to the lease's questions are late, by so much after the pause.
+  void DelayWitness(size_t index, Duration delay) {
+    scene_.memory(index).process()->threads().back()->StallUntil(scene_.now() + kPause + delay);
+  }
+
   // Returns the key's value once all is over.
   std::string After(std::function<void(Store&)> use) {
     scene_.Pass(100ms);
@@ -47,12 +54,12 @@ class Stage {
     return scene_.Get("k");
   }
 
-  void ExpectALaterWriteToLast() {
-    EXPECT_EQ(After([](Store& store) {
-                store.Put("k", "later", [](Status status) { EXPECT_TRUE(status.ok()); });
-              }),
-              "later");
+  std::string AfterALaterWrite() {
+    return After([](Store& store) {
+      store.Put("k", "later", [](Status status) { EXPECT_TRUE(status.ok()); });
+    });
   }
+  void ExpectALaterWriteToLast() { EXPECT_EQ(AfterALaterWrite(), "later"); }
 
   Scene& scene() { return scene_; }
 
@@ -84,13 +91,26 @@ TEST_F(StoppedClocks, NoOldWriteLandsOnALaterOne) {
 TEST_F(StoppedClocks, AMemoryNodeOnTheSameMachineHidesNoPause) {
   AtEveryMoment([](Stage& stage) {
     stage.Pause(stage.scene().memory(0));
-    for (const size_t index : {1, 2}) {
-      // Only its answers to the lease's questions are late.
-      stage.scene().memory(index).process()->threads().back()->StallUntil(stage.scene().now() +
-                                                                          140ms);
-    }
+    for (const size_t index : {1, 2}) stage.DelayWitness(index, 20ms);
     stage.ExpectALaterWriteToLast();
   });
+}
+
+TEST_F(StoppedClocks, NorDoTwoThatAnswerBeforeTheThird) {
+  AtEveryMoment([](Stage& stage) {
+    for (const size_t index : {0, 1}) stage.Pause(stage.scene().memory(index));
+    stage.DelayWitness(2, 8ms);
+    stage.ExpectALaterWriteToLast();
+  });
+}
+
+// journal/bug-a-slow-answer-hides-a-pause.md
+TEST_F(StoppedClocks, OpenBugNorDoTwoWhileTheThirdIsSilent) {
+  Stage stage(kPut, -21ms);
+  for (const size_t index : {0, 1}) stage.Pause(stage.scene().memory(index));
+  stage.DelayWitness(2, 100ms);
+  const std::string last = stage.AfterALaterWrite();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last, "later"), "abandoned");
 }
 
 TEST_F(StoppedClocks, NoLookupMissesAnOldWriteThatLands) {
