@@ -7,14 +7,19 @@
 **Cause.** The node sends one write for each range, all in the command's lease period. The fence refuses the next one.
 
 **Why it is open.** After the first range, `BUSY` would be false. `OK` needs the other writes to land after the fence, and the node cannot tell whether its client has given up and written those keys elsewhere.
-So both promises hold only if the ranges commit as one. These ways were considered, on paper only.
+So both promises hold only if the ranges commit as one. One way was built, and the others were only considered.
 
 | Option | |
 | --- | --- |
 | Go on in the next lease period | It deletes acknowledged writes, which is worse. |
 | Go on where nobody has used the range since the fence | It helps only an idle cluster. |
-| Send all ranges' writes at once | The gap shrinks, but stays. And one range's refusal would more often turn `BUSY` into `UNKNOWN`. |
-| Prepare in every range, and commit in one | This would fix it. It needs a new log record, ranges that wait for another's verdict, and rules for take-overs, splits, joins and recoveries. |
+| Send all ranges' writes at once | Built, and not kept: see below. |
+| Prepare in the owners' memory alone | The node that stands still is often an owner too. Its ranges fail over, and their new owners know nothing of it. |
+| Prepare in every range, and commit in one | This would fix it. It needs a new log record and so a new level, ranges that wait for another's verdict, and rules for take-overs, splits, joins and recoveries. |
+
+**The attempt.** A developer (a model) built a port that knew the ranges' bounds from an earlier command, and sent all writes in one turn. The node was stopped for 150 ms, 0 to 2 ms after a `DELRANGE` over 31 ranges was sent.
+Of 80 commands, 2 were still left half done with `UNKNOWN`, against 80 before. Each owner judges the deadline by itself, so some log their part and others do not.
+It also gives up the order that the manual promises, first keys first, and turns the first range's `BUSY` into `UNKNOWN`. That seemed too much for a fix that is not whole.
 
 The reply is true, no write is lost, and sending the command again completes it.
 
