@@ -13,6 +13,9 @@ The first versions missed these cases, which reviewers, testers and a developer 
 - The owner gave `NOPERM`, or could not read a damaged value.
 - Another watched transaction came between. The connection now remembers up to 64, within 8 MiB.
 - The resend left out the conditions of its `EXEC`.
+- The node itself gave the `EXEC` a `NOPERM`, as a right had been taken away since the commands were queued, or a condition named a forbidden key. Nothing told the watches how it had ended.
+- A pipelined transaction was aborted before its `WATCH` had been answered. The next watched `EXEC` took that `WATCH` for a refused one, and dropped it.
+- Transactions that were still in flight counted towards the 64, so a deep pipeline pushed a failed one out. Only failed ones count now.
 
 **What no server can fix.** In each case below, a faulty program and a correct one send the same bytes, and both repeat them after any error. The first must never apply, and the second must.
 
@@ -24,6 +27,6 @@ The first versions missed these cases, which reviewers, testers and a developer 
 
 So the manual says to begin again at `WATCH`.
 
-**Cost.** Each watched transaction is encoded and hashed once more, which was not measured. An unwatched transaction that looks like a resend may get one nil, unless it has conditions of its own.
+**Cost.** Each watched transaction is encoded and hashed once more, and compared with all that its connection has in flight, which was not measured. An unwatched transaction that looks like a resend may get one nil, unless it has conditions of its own.
 
 **Tests.** `RefusedExec` in `src/proxy/resp/watch_test.cc`. `tests/test_open_resends.py` shows the resend on another connection.

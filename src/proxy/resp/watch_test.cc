@@ -122,6 +122,13 @@ struct RefusedExec : testing::Test {
     return store.was_guarded;
   }
 
+  void AnswerUntilIdle() {
+    do {
+      store.AnswerAll();
+      rig.Ask(peer, "");
+    } while (store.pending_count() > 0);
+  }
+
   // Its last command is more than the lane can hold.
   void AbortForMemory(const std::string& before = "SET {g}cash 70\n") {
     std::vector<std::string> large = {"MSET"};
@@ -171,6 +178,53 @@ TEST_F(RefusedExec, KeepsThemThroughOthersOfItsGroupAfterNoperm) {
     EXPECT_EQ(is_guarded("MULTI\nSET {g}log x\nEXEC\n", kOk), watches);
     EXPECT_TRUE(is_guarded(forbidden, kOk));
   }
+}
+
+TEST_F(RefusedExec, KeepsThemIfARightWasLostAfterTheCommandsWereQueued) {
+  ASSERT_TRUE(users->Replace("user u on >p ~* +@all").ok());
+  is_guarded("AUTH u p\nWATCH cash\n", kOk);
+  rig.Ask(peer, "MULTI\nSET cash 70\n");
+  ASSERT_TRUE(users->Replace("user u on >p %R~* +@all").ok());
+  ASSERT_THAT(rig.Ask(peer, "EXEC\n"), StartsWith("-NOPERM"));
+  ASSERT_TRUE(users->Replace("user u on >p ~* +@all").ok());
+  EXPECT_TRUE(is_guarded(debit, kOk));
+  EXPECT_FALSE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemIfAConditionWasForbidden) {
+  ASSERT_TRUE(users->Replace("user u on >p ~cash +@all").ok());
+  is_guarded("AUTH u p\nWATCH cash\n", kOk);
+  ASSERT_THAT(rig.Ask(peer, "MULTI\nSET cash 70\nEXEC NX {cash}receipt\n"), HasSubstr("-NOPERM"));
+  EXPECT_TRUE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemIfAnotherIsReadBeforeTheyAreTaken) {
+  ASSERT_TRUE(users->Replace("user u on >p %R~cash ~other +@all").ok());
+  rig.Ask(peer, "AUTH u p\nWATCH cash\n" + debit + "WATCH other\nMULTI\nSET other 1\nEXEC\n");
+  AnswerUntilIdle();
+  ASSERT_TRUE(users->Replace("user u on >p ~* +@all").ok());
+  EXPECT_TRUE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemThroughADeepPipelineThatSucceeds) {
+  is_guarded("WATCH cash\n", kOk);
+  is_guarded(debit, kBusy);
+  std::string others;
+  for (int i = 0; i < 100; ++i) others += "WATCH k\nMULTI\nSET k " + std::to_string(i) + "\nEXEC\n";
+  rig.Ask(peer, others);
+  AnswerUntilIdle();
+  EXPECT_TRUE(is_guarded(debit, kOk));
+}
+
+TEST_F(RefusedExec, KeepsThemThroughManyWhoseWatchWasRefused) {
+  is_guarded("WATCH cash\n", kOk);
+  is_guarded(debit, kBusy);
+  for (int i = 0; i < 100; ++i) {
+    is_guarded("WATCH k\n", kBusy);
+    ASSERT_THAT(rig.Ask(peer, "MULTI\nSET k " + std::to_string(i) + "\nEXEC\n"),
+                HasSubstr("QUEUED\r\n-BUSY"));
+  }
+  EXPECT_TRUE(is_guarded(debit, kOk));
 }
 
 TEST_F(RefusedExec, KeepsThemThroughOtherCommandsIfNoneOfItsOwnWasRead) {

@@ -9,7 +9,7 @@
 namespace weir::resp {
 namespace {
 
-constexpr size_t kEntryCountMax = 64;
+constexpr size_t kFailedCountMax = 64;
 
 uint64_t HashOf(const Operation& step, Buffer& scratch) {
   scratch.Clear();
@@ -84,9 +84,15 @@ void KeptWatches::Keep(TransactionPrint print, std::shared_ptr<WatchList> watche
   }
   entries_.push_back({std::move(print), std::move(watches)});
   size_ = 0;
-  for (const Entry& entry : entries_) size_ += entry.size();
-  while (entries_.size() > (size_ > kTransactionSizeMax ? 1 : kEntryCountMax)) {
+  // Those in flight may all succeed, and the pipeline bounds their number.
+  size_t failed_count = 0;
+  for (const Entry& entry : entries_) {
+    size_ += entry.size();
+    failed_count += entry.watches->exec_ended();
+  }
+  while (failed_count > kFailedCountMax || (size_ > kTransactionSizeMax && entries_.size() > 1)) {
     size_ -= entries_.front().size();
+    failed_count -= entries_.front().watches->exec_ended();
     entries_.erase(entries_.begin());
   }
 }

@@ -16,8 +16,10 @@ wire::Denial Deny(const io::User& user, const Plan& plan) {
 bool CheckPermission(const Call& call) {
   call.request.plan.login = call.session.login;
   const std::optional<std::string> error = PermissionError(call.request.plan);
-  if (error) call.Fail(*error);
-  return !error;
+  if (!error) return true;
+  call.request.OnEnded(Status::Code::kDenied);
+  call.Fail(*error);
+  return false;
 }
 
 std::optional<std::string> PermissionError(const Plan& plan) {

@@ -33,7 +33,8 @@ struct Request {
   }
   Writer writer() { return Writer(reply, protocol); }
   void OnEnded(Status::Code code) const {
-    if (plan.is_exec && plan.watches) plan.watches->OnExecEnded(code);
+    if (!plan.watches) return;
+    plan.is_exec ? plan.watches->OnExecEnded(code) : plan.watches->OnWatchEnded();
   }
 
   // The command fills in the plan, or else the reply.

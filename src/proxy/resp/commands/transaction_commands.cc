@@ -64,6 +64,7 @@ void Exec(const Call& call) {
   }
   std::vector<Operation> checks;
   if (!ParseConditions(call.words.subspan(1), checks)) {
+    if (watches && !watches->exec_ended()) watches->OnExecEnded(Status::Code::kInvalid);
     return call.Fail("EXECABORT Transaction discarded because of: invalid check condition syntax");
   }
   if (watches && watches->doomed()) return call.Fail(WatchList::kDoomed);
@@ -108,6 +109,7 @@ void Watch(const Call& call) {
   if (call.session.login && !CheckPermission(call)) return;
   if (!call.session.watches) call.session.watches = std::make_shared<WatchList>();
   plan.watches = call.session.watches;
+  plan.watches->OnWatchBegun();
   plan.watch_round = plan.watches->round();
   for (const Operation& step : plan.steps) plan.watches->Add(step.key);
   plan.parts.push_back({Part::Shape::kOk, plan.steps.size()});

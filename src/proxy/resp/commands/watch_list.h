@@ -31,6 +31,8 @@ class WatchList {
     if (entries_.try_emplace(std::string(key), Entry{.round = round_}).second) size_ += SizeOf(key);
   }
 
+  void OnWatchBegun() { ++open_watch_count_; }
+  void OnWatchEnded() { --open_watch_count_; }
   // For a WATCH that was carried out. A key keeps its first id.
   void OnAnswer(uint64_t its_round, std::span<const Operation> steps,
                 std::span<const Outcome> outcomes) {
@@ -57,7 +59,11 @@ class WatchList {
     exec_failed_ = code == kBusy || code == kUnknown || code == kDenied || code == kDamaged;
   }
   bool expects_resend() const { return exec_failed_ && !doomed_ && HasAllIds(); }
-  bool spent() const { return doomed_ || (exec_ended_ && !expects_resend()); }
+  bool exec_ended() const { return exec_ended_; }
+  // An EXEC may be refused before its WATCH has been answered.
+  bool spent() const {
+    return doomed_ || (exec_ended_ && open_watch_count_ == 0 && !expects_resend());
+  }
   // Of its first key.
   std::string_view group() const {
     return entries_.empty() ? "" : GroupOf(entries_.begin()->first);
@@ -89,6 +95,7 @@ class WatchList {
   std::map<std::string, Entry, KeyLess> entries_;
   size_t size_ = 0;
   size_t id_count_ = 0;
+  size_t open_watch_count_ = 0;
   uint64_t round_ = 0;
   bool doomed_ = false;
   bool exec_ended_ = false;
