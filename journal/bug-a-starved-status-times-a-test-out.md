@@ -11,4 +11,7 @@ To check that, we followed each unhealthy status at once with one in a session o
 
 **Fix.** The tests run each command on a cluster in a session of its own. No limit changed. The same crowding then passed 3 runs of 3, which alone would prove little.
 
-**Left as it is.** A status on a starved machine still reports nodes that it was too slow to reach as down.
+**The command itself.** Its time-outs now run out in steps of 100 ms, so a stall of its own thread counts as one step. The planner's do too. `NodeClient.ANodeIsNotBlamedForTheTimeInWhichTheAskerStoodStill` fails without that.
+
+**What is left.** I let the command run for 4 ms in every 400, against five nodes with TLS. Before, it saw none and three of them in two runs, and now three and five. Steps of 20 ms did no better in four runs.
+The likely reason is that a handshake must end within 2 s, which protects the nodes and stays. `NodeClient.OpenBugItIsIfThatOutlastsTheHandshake` shows that.

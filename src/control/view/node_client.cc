@@ -19,6 +19,18 @@ struct NodeClient::Round {
   absl::AnyInvocable<void(Survey)> done;
 };
 
+NodeClient::Timeout::Timeout(io::Loop& loop, rpc::Caller& caller, Duration length)
+    : left_(length), timer_(loop, [this, &caller] { left_ > 0ns ? Step() : caller.Reset(); }) {
+  Step();
+}
+
+void NodeClient::Timeout::Step() {
+  constexpr Duration kStep = 100ms;
+  const Duration step = std::min(left_, kStep);
+  left_ -= step;
+  timer_.After(step);
+}
+
 NodeClient::Peer& NodeClient::PeerAt(const io::Endpoint& endpoint) {
   return peers_
       .try_emplace({endpoint.address, endpoint.service, endpoint.lane, endpoint.node}, loop_,

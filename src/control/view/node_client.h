@@ -32,8 +32,7 @@ class NodeClient {
   void Call(const io::Endpoint& endpoint, const Request& request, Callback done,
             Duration timeout = kCallTimeout) {
     rpc::Caller& caller = PeerAt(endpoint).caller;
-    auto timer = std::make_unique<io::Timer>(loop_, [&caller] { caller.Reset(); });
-    timer->After(timeout);
+    auto timer = std::make_unique<Timeout>(loop_, caller, timeout);
     caller.Call(request, [timer = std::move(timer), done = std::move(done)](auto& result) mutable {
       done(result);
     });
@@ -56,6 +55,17 @@ class NodeClient {
     bool silent = false;
   };
   struct Round;
+  // It runs out in steps, so a time in which this thread stands still counts as one step at most.
+  class Timeout {
+   public:
+    Timeout(io::Loop& loop, rpc::Caller& caller, Duration length);
+
+   private:
+    void Step();
+
+    Duration left_;
+    io::Timer timer_;
+  };
 
   Peer& PeerAt(const io::Endpoint& endpoint);
   template <class Request>

@@ -1,6 +1,9 @@
 #include "control/view/node_client.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <thread>
 
 #include "common/io/net/listener.h"
 #include "common/rpc/server.h"
@@ -55,6 +58,35 @@ TEST(NodeClient, ASilentNodeDelaysOneSurveyOnly) {
 
   frozen = false;
   EXPECT_TRUE(Eventually([&] { return take_survey().FindInventory("frozen") != nullptr; }));
+}
+
+bool IsSeenUpAfterAStall(Duration length) {
+  const auto loop = io::EventLoop::Create();
+  rpc::Server server;
+  server.Handle<wire::Report>(
+      [&](rpc::ReplyTo to, auto) { server.Reply(to, wire::Report::Reply{}); });
+  const auto listener = *io::Listener::Open(*loop, "127.0.0.1:0", {.node = "alive"}, [&](auto&) {
+    return io::Listener::Destination{loop.get(),
+                                     [&](auto stream) { server.Accept(std::move(stream)); }};
+  });
+  ClusterState state;
+  state.members["alive"] = {"alive", Role::kCompute, fmt::format("127.0.0.1:{}", listener->port())};
+
+  NodeClient node_client(*loop);
+  std::optional<Survey> survey;
+  node_client.TakeSurvey(state, false, [&](Survey taken) { survey = std::move(taken); });
+  loop->Turn(0s);
+  std::this_thread::sleep_for(length);
+  while (!survey) loop->Turn(1s);
+  return survey->FindLane({"alive"})->reply.has_value();
+}
+
+TEST(NodeClient, ANodeIsNotBlamedForTheTimeInWhichTheAskerStoodStill) {
+  EXPECT_TRUE(IsSeenUpAfterAStall(NodeClient::kSurveyTimeout));
+}
+
+TEST(NodeClient, OpenBugItIsIfThatOutlastsTheHandshake) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsSeenUpAfterAStall(3s)), "IsSeenUp");
 }
 
 }  // namespace
