@@ -15,16 +15,20 @@ A node joins only if its lineage includes etcd's, or the reverse. Otherwise it r
 A memory node that was only cut off could be called before it reaches etcd, so a recovery removes the addresses of the silent ones until they register again. Without that, the test read the rival's value.
 With only that, the range stayed closed in 6 of 8 runs: dials from before the recovery got through once the cut healed. So a compute node also drops its connections to a node without an address.
 
+A recovery from before level 2, or by an older program, is in no lineage. A developer (a model) reproduced that its nodes still undid a later one whose clock read earlier. But its leap is on their disks.
+So a memory node also refuses to start if it has missed the cluster's latest recovery, and yet one of its copies has promised a higher leap.
+
 An earlier design gave each range a lineage. That would have changed five formats, and every rule that compares epochs. A node that is kept out as a whole needs none of that.
 
 **Cost.** Two histories are rivals even if their recoveries reopened other keys, or nothing in the end. The operator must then merge them. Each node has one more thread, which asks etcd three times in about 5 s.
 A recovery needs its memory nodes to reach etcd, and one that missed it needs etcd to return. Epochs of reopened ranges have 16 digits, as the clock still orders merged histories.
 
-**What stays open** (read, not run).
+**What stays open.**
 
-- Recoveries from before level 2, or by an older program, have no record. The clock orders those.
+- Neither recovery has a record, or the nodes of the one without reach an empty etcd first. The disks are then just as if the recovery with the higher epoch had come last and given the other's nodes up. So only the clocks order them, and no fix is possible.
 - The check is at etcd, not between nodes. A rival compute node that never stopped, and was cut off all the while, may call other nodes before it reaches etcd. Epochs may then decide as before.
-  So they may if a restored etcd still showed a rival memory node's lease at the recovery. The handshake would have to carry the lineage.
-- A node that takes a copy while it has never reached etcd since a recovery lacks that recovery.
+  So they may if a restored etcd still showed a rival memory node's lease at the recovery. The handshake would have to carry the lineage. That was read, and not built.
+- A node that takes a copy while it has never reached etcd since a recovery lacks that recovery (read).
 
 **Tests.** `tests/test_rival_histories.py`, `LineageTest`, `APlanLeapsAboveTheLineage` and `TheLineageOutlastsDamageToOneCopyAndIsNotGuessed`.
+`tests/test_open_recover.py` shows the first open case, and is expected to fail.

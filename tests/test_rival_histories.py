@@ -84,6 +84,29 @@ def test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next(new_clust
     assert cluster.patient().get("z") == b"new"
 
 
+def erase_lineages(cluster, names):
+    """As if their recoveries had been before level 2."""
+    for name in names:
+        for path in Path(cluster.node(name)["data_dir"]).glob("files/node-lineage*"):
+            path.unlink()
+
+
+def test_a_recovery_that_left_no_record_does_not_undo_the_next(new_cluster, tmp_path):
+    cluster = new_cluster
+    recover_around_a_wiped_etcd(cluster, -3600, tmp_path)
+    erase_lineages(cluster, SECOND_SET)
+    for name in SECOND_SET:
+        assert "only this node's version" in refusal_of(cluster, name)
+    assert cluster.patient().get("z") == b"new"
+
+    for name in SECOND_SET:
+        (Path(cluster.node(name)["data_dir"]) / "merge-histories").touch()
+        cluster.start(name)
+    wait_until(lambda: cluster.patient().get("z") == b"given up")
+    cluster.kill(SECOND_SET[0])
+    cluster.start(SECOND_SET[0])
+
+
 def with_rivals_that_never_stop(folder):
     network = Network()
     with managed_cluster(folder / "cluster") as cluster:

@@ -23,6 +23,16 @@ const char* WinnerOfMerge(const Lineage& own, const Lineage& other) {
   return std::ranges::is_partitioned(unshared, std::not_fn(is_own)) ? "this node's" : "one";
 }
 
+absl::Status RivalryError(const char* winner_of_merge) {
+  return absl::FailedPreconditionError(fmt::format(
+      "this node and the cluster have rival histories: each has been through a recovery that "
+      "the other knows nothing of. No data is changed. To keep the cluster's history, start this "
+      "node on empty folders. To keep this node's, stop all nodes, empty etcd, and start this "
+      "one first. To merge them, create the file {} in its data folder; of keys that both have "
+      "reopened, only {} version then stays",
+      kMergeFile, winner_of_merge));
+}
+
 }  // namespace
 
 LineageKeeper::LineageKeeper(const EtcdEndpoints& etcd_endpoints, std::string node_name,
@@ -39,17 +49,19 @@ LineageKeeper::~LineageKeeper() {
 absl::Status LineageKeeper::AddTo(ClusterRecord& record, bool may_merge) const {
   const std::lock_guard lock(mutex_);
   if (AreRivals(lineage_, record.lineage) && !may_merge) {
-    return absl::FailedPreconditionError(fmt::format(
-        "this node and the cluster have rival histories: each has been through a recovery that "
-        "the other knows nothing of. No data is changed. To keep the cluster's history, start this "
-        "node on empty folders. To keep this node's, stop all nodes, empty etcd, and start this "
-        "one first. To merge them, create the file {} in its data folder; of keys that both have "
-        "reopened, only {} version then stays",
-        kMergeFile, WinnerOfMerge(lineage_, record.lineage)));
+    return RivalryError(WinnerOfMerge(lineage_, record.lineage));
   }
   record.lineage.insert(lineage_.begin(), lineage_.end());
   if (!lineage_.empty()) record.level = std::max(record.level, kLineageLevel);
   return absl::OkStatus();
+}
+
+absl::Status LineageKeeper::CheckFolders(const Lineage& stored, Epoch highest_promise) const {
+  const std::lock_guard lock(mutex_);
+  if (lineage_.empty()) return absl::OkStatus();
+  const RecoveryId& latest = *lineage_.rbegin();
+  const bool is_rival = !stored.contains(latest) && RecoveredBetween(latest.epoch, highest_promise);
+  return is_rival ? RivalryError("this node's") : absl::OkStatus();
 }
 
 void LineageKeeper::Learn(const ClusterRecord& record) {

@@ -174,7 +174,7 @@ class MemoryNode final : public Node {
         // A mark was left under the record that etcd has now.
         .ack_may_have_changed = membership_->record_was_lost() && past->durable_end == 0,
         .has_run_number = folders_.run() != 0,
-        .approve = [this](const replica::Findings& findings) { return folders_.Adopt(findings); },
+        .approve = [this](const replica::Findings& findings) { return Approve(findings); },
         .take_token =
             [this] {
               return recorder_->TakeToken([this](uint64_t run) { return folders_.Renew(run); });
@@ -201,6 +201,13 @@ class MemoryNode final : public Node {
     lease_monitor_.emplace(lease_loop_, service_->replica_sets(),
                            [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
     return absl::OkStatus();
+  }
+
+  absl::Status Approve(const replica::Findings& findings) {
+    const control::LineageKeeper& keeper = membership_->lineage_keeper();
+    if (!folders_.may_merge())
+      WEIR_TRY(keeper.CheckFolders(folders_.lineage(), findings.highest_promise));
+    return folders_.Adopt(findings);
   }
 
   std::vector<RangeId> HeldRanges() {

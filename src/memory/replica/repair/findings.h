@@ -19,6 +19,7 @@ struct Findings {
   bool has_receipt = false;       // See Receipts.
   bool other_disk_id = false;     // The latest is of a disk id that the data folder does not know.
   bool lacks_checkpoint = false;  // One that was saved in the data folder's own disk id.
+  uint64_t highest_promise = 0;   // The epoch, of any copy.
 };
 
 }  // namespace weir::replica

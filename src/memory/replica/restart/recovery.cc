@@ -95,6 +95,10 @@ absl::Status SeekApproval(Node& node, const Stored& stored,
   const auto is_forgetful = [](Replica* replica) {
     return replica->contents() != nullptr && replica->standing() == wire::Standing::kForgetful;
   };
+  Epoch highest_promise = 0;
+  for (Replica* replica : node.All()) {
+    if (replica->contents()) highest_promise = std::max(highest_promise, replica->promised());
+  }
   return node.environment.approve(
       {.journal_start = survey.start,
        .journal_end = survey.end,
@@ -106,7 +110,8 @@ absl::Status SeekApproval(Node& node, const Stored& stored,
        .has_receipt = receipts.disk_id() != 0,
        .other_disk_id = NamesOtherDiskId(receipts, stored.disk_id),
        .lacks_checkpoint =
-           receipts.disk_id() == stored.disk_id.disk_id && receipts.MissesCheckpoint()});
+           receipts.disk_id() == stored.disk_id.disk_id && receipts.MissesCheckpoint(),
+       .highest_promise = highest_promise});
 }
 
 // A gap counts where it was noticed, not where it lies: a replica may have rejoined in between.
