@@ -355,6 +355,17 @@ class Doctor {
     return true;
   }
 
+  // The last owner for which a take-over waits; empty if none does.
+  std::string AwaitedOwner(const RangeView& view) const {
+    for (const LaneId& taker : view.takers) {
+      for (const wire::OwnedRange& owned : survey_.FindLane(taker)->reply->ranges) {
+        if (owned.route.range.id == view.id() && !owned.awaited_owner.value.empty())
+          return owned.awaited_owner.value;
+      }
+    }
+    return "";
+  }
+
   void ExplainUnserved(const RangeView& view) {
     const std::optional<Closure> closure = WhyClosed(view, state_, survey_);
     const std::vector<std::string> silent = SearchAwaits(view, state_, survey_);
@@ -376,6 +387,14 @@ class Doctor {
     } else if (view.IsHeldUp()) {
       NoteOutage(view, "not served, because it needs a copy that is kept from before a split",
                  "see below");
+    } else if (const std::string owner = AwaitedOwner(view); !owner.empty()) {
+      NoteOutage(view,
+                 fmt::format("not served, because its memory nodes have restarted, and only {}, "
+                             "which is silent, could tell if their disks are old",
+                             owner),
+                 "wake or stop that node; or if it is gone for good" +
+                     (state_.members.contains(owner) ? ": " + Command("node lost " + owner)
+                                                     : ", restart the other compute nodes"));
     } else {
       NoteOutage(view, view.served ? "waiting for a quorum" : "waiting for a new owner",
                  Has(abandoned_, view.bounds()) ? AbandonedRemedy() : "wait");

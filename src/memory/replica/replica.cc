@@ -62,6 +62,7 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
                            .previous_promise = previous_promise,
                            .outvoted = credence_.outvoted};
   if (contents_) {
+    reply.started_unmarked = {node_.environment.journal_durable_end == 0};
     std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
     if (!failure_.empty()) return {};

@@ -517,8 +517,10 @@ struct OwnedRange {
   uint64_t time_lead_ms = 0;
   uint64_t time_lag_ms = 0;
   Fixed64 blocking_snapshot;  // The oldest, if it has so many that it refuses more; otherwise 0.
+  // The silent last owner for which the take-over waits without limit; empty if there is none.
+  Since<13, std::string, IfUnknown::kOmit> awaited_owner;
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
-              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot)
+              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner)
 };
 
 // Since the lane started.

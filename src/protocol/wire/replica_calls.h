@@ -85,9 +85,11 @@ struct Fence {
     Room room;
     uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
     bool outvoted = false;         // See Credence.
+    // The node found no mark in etcd at its start, so it could not have noticed an old disk.
+    Since<13, bool, IfUnknown::kOmit> started_unmarked;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
-                tail, room, level, outvoted)
+                tail, room, level, outvoted, started_unmarked)
   };
 
   static constexpr size_t kTailSizeMax = 64 * kKiB;

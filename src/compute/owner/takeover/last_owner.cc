@@ -23,10 +23,11 @@ bool MayStillRun(const absl::Status& failure) {
 
 }  // namespace
 
-LastOwner::LastOwner(Lane& lane, Route route, Epoch logged_epoch, Done done)
+LastOwner::LastOwner(Lane& lane, Route route, Epoch logged_epoch, bool mark_was_missing, Done done)
     : lane_(lane),
       route_(std::move(route)),
       logged_epoch_(logged_epoch),
+      mark_was_missing_(mark_was_missing),
       done_(std::move(done)),
       caller_(CallerFor(lane, route_.owner)),
       patience_(lane.loop, [this] { OnSilence(); }) {
@@ -53,14 +54,16 @@ void LastOwner::OnSilence() {
   const Directory& directory = lane_.directory;
   const std::string address = directory.AddressOf(route_.owner.node);
   const bool has_moved = !address.empty() && address != route_.owner.address;
-  const bool insists = directory.MayHaveLostMarks(route_.range.bounds.start, logged_epoch_) &&
-                       !directory.IsLost(route_.owner.node) && !has_moved;
-  insists ? Ask() : End({});
+  const bool is_sole_witness =
+      mark_was_missing_ || directory.MayHaveLostMarks(route_.range.bounds.start, logged_epoch_);
+  insists_ = is_sole_witness && !directory.IsLost(route_.owner.node) && !has_moved;
+  insists_ ? Ask() : End({});
 }
 
 void LastOwner::End(log::Rank commit) {
   if (call_) caller_.Abandon(*std::exchange(call_, std::nullopt));
   patience_.Cancel();
+  insists_ = false;
   std::exchange(done_, nullptr)(commit);
 }
 

@@ -397,13 +397,16 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
   search_.emplace(lane_, log.range.bounds, verdict.basis, visit, done);
 }
 
+bool Takeover::HasRunOn(const std::string& node, const log::RangeState& log) const {
+  const log::Identity* named = log::FindIdentity(log.identities.latest, node);
+  return named != nullptr && named->boot_id == fenced_.at(node).continuity.boot_id();
+}
+
 // Even voters will not do, as a restored etcd may have the tokens of old clean stops.
 bool Takeover::MustAskLastOwner(const quorum::Verdict& verdict) const {
   const log::RangeState& log = logs_.at(verdict.best);
   const auto has_run_on = [&](const std::string& node) {
-    const log::Identity* named = log::FindIdentity(log.identities.latest, node);
-    return Has(verdict.basis, node) && named != nullptr &&
-           named->boot_id == fenced_.at(node).continuity.boot_id();
+    return Has(verdict.basis, node) && HasRunOn(node, log);
   };
   return !asked_last_owner_ && !take_.found && !log.votes().QuorumPasses(has_run_on);
 }
@@ -428,7 +431,10 @@ void Takeover::AskLastOwner(const quorum::Verdict& verdict) {
       "its replicas have restarted, and only {}, which is silent, could tell if their disks are "
       "old. Wake or stop that node, or declare it lost",
       route->owner.node);
-  last_owner_.emplace(lane_, *route, log.history.epoch(), phase_.Guard(done));
+  const bool mark_was_missing = std::ranges::any_of(verdict.basis, [&](const std::string& node) {
+    return fenced_.at(node).started_unmarked.value && !HasRunOn(node, log);
+  });
+  last_owner_.emplace(lane_, *route, log.history.epoch(), mark_was_missing, phase_.Guard(done));
 }
 
 void Takeover::Recheck(const quorum::Verdict& verdict) {

@@ -66,6 +66,7 @@ class Takeover {
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
+  std::string awaited_owner() const { return last_owner_ ? last_owner_->awaited() : ""; }
   // Of the latest attempt.
   Epoch epoch() const { return epoch_; }
   // Whether most replicas lack what this lane saw commit, and another lane could not tell.
@@ -95,6 +96,8 @@ class Takeover {
   void MarkStale(const quorum::Verdict& verdict);
   void Bury(const log::RangeState& log, const std::optional<log::RemovalMark>& found);
   void SearchAllNodes(const quorum::Verdict& verdict);
+  // Whether the node is still in the run that the log names.
+  bool HasRunOn(const std::string& node, const log::RangeState& log) const;
   bool MustAskLastOwner(const quorum::Verdict& verdict) const;
   void AskLastOwner(const quorum::Verdict& verdict);
   void Recheck(const quorum::Verdict& verdict);

@@ -23,9 +23,14 @@ class SilentOwner : public Scenario {
 
   Directory& directory() { return *scene_.compute(1).directory(); }
 
-  void Restart(bool on_old_disks) {
+  // The marks are kept by default, but are too old to unmask a disk, as in a restored etcd.
+  void Restart(bool on_old_disks, MemoryNode::Mark mark = {.journal_durable_end = 1}) {
     for (const size_t index : {0, 1, 2}) {
-      scene_.RestartOn(index, on_old_disks ? std::move(backups_[index]) : MemoryNode::Disks());
+      MemoryNode& node = scene_.memory(index);
+      node.Kill();
+      if (on_old_disks) node.ReplaceDisks(std::move(backups_[index]));
+      node.set_mark(mark);
+      node.Start();
     }
   }
 
@@ -48,7 +53,21 @@ TEST_F(SilentOwner, ItUnmasksOldDisksWhoseMarksWereLost) {
   EXPECT_NE(scene_.Get("x"), "old");
 }
 
-TEST_F(SilentOwner, OpenBugANodeThatMissedEtcdsLossPassesItOver) {
+TEST_F(SilentOwner, ANodeThatMissedTheWipeLearnsOfItFromTheReplicas) {
+  Restart(/*on_old_disks=*/true, /*mark=*/{});
+  EXPECT_FALSE(IsTakenWithin(20s));
+  EXPECT_NE(scene_.Get("x"), "old");
+}
+
+TEST_F(SilentOwner, OpenBugANodeThatKnowsNoOwnerAsksNone) {
+  scene_.compute(1).Kill();
+  scene_.StartCompute(1);
+  Restart(/*on_old_disks=*/true, /*mark=*/{});
+  const bool opens_without_write = IsTakenWithin(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opens_without_write), "opens_without_write");
+}
+
+TEST_F(SilentOwner, OpenBugANodeThatMissedEtcdsRestorePassesItOver) {
   Restart(/*on_old_disks=*/true);
   const bool opens_without_write = IsTakenWithin(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opens_without_write), "opens_without_write");
