@@ -67,7 +67,7 @@ TEST_F(BackupFormats, ReadsTheGoldenFolder) {
 
   namespace names = backup::names;
   EXPECT_THAT(folder().Read<backup::Point>(names::PointAfter(2000)).value(),
-              FieldsAre(3000, "cursor"));
+              FieldsAre(3000, "cursor", std::nullopt));
   EXPECT_THAT(folder().Read<backup::ShareRecord>(names::Progress(names::Share({}))).value(),
               FieldsAre(Bounds{}, 1000, 3000, "cursor", 7, 0));
 }
