@@ -12,6 +12,12 @@ UnixMs InMs(Duration time) { return static_cast<UnixMs>(time / 1ms); }
 
 }  // namespace
 
+Duration BorneOutBy(const ClockReading& reading, Duration known) {
+  if (reading.start <= known) return Earlier(reading);
+  // Its start is left out, or the next owner would take the node for a witness.
+  return std::min({Earlier(reading), known + (reading.steady - reading.start), reading.start - 1ms});
+}
+
 void ClockVote::Add(ClockReading reading, size_t votes) {
   walls_.insert(std::ranges::upper_bound(walls_, reading.wall), votes, reading.wall);
   readings_.insert(std::ranges::upper_bound(readings_, reading.start, {}, &ClockReading::start),
@@ -22,7 +28,7 @@ void ClockVote::Add(ClockReading reading, size_t votes) {
 // mended that clock, and not if it has spoilt it.
 Duration ClockVote::ReachedByAll() const {
   if (!all_answered_) return {};
-  Duration time = Duration::max();
+  Duration time = vouched_max_;
   for (const auto& [wall, steady, start] : readings_) {
     time = std::min(time, abs(wall - known_) < abs(steady - known_) ? wall : steady);
   }
@@ -53,8 +59,9 @@ std::optional<TimeSpan> ClockVote::Result() const {
   const Duration latest = std::max({walls_[votes_needed_ - 1], not_passed, earliest});
   return TimeSpan{.earliest = InMs(earliest),
                   .latest = InMs(latest) + 1,
-                  .disputed = InMs(latest - std::max(earliest, slowest)),
-                  .last_start = InMs(last_start)};
+                  .disputed = InMs(latest - std::max(earliest, std::min(slowest, undisputed_))),
+                  .last_start = InMs(last_start),
+ .shown = InMs(slowest)};
 }
 
 Duration ClockVote::HeldBack() const {

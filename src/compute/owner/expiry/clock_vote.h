@@ -15,6 +15,10 @@ struct ClockReading {
   Duration start{};
 };
 
+// How far one memory node bears out somebody's word that the time has gone past `known`. If its
+// clock is wrong, the time is then ahead by no more than that has lasted.
+Duration BorneOutBy(const ClockReading& reading, Duration known);
+
 // Works the time out from the clocks of a range's replicas.
 //
 // A time has come once a quorum's wall clocks have reached it, and one replica has also reached it
@@ -25,12 +29,18 @@ struct ClockReading {
 // A start may hide a leap, so a replica witnesses only the time since its start. The span begins no
 // later than witnesses lead from a time that is known to have come. Only all members together
 // vouch for a time in which none of them ran.
+//
+// The owner's clock has no vote. It can only object to a time that has no witness.
 class ClockVote {
  public:
   ClockVote(size_t votes_needed, Duration known) : votes_needed_(votes_needed), known_(known) {}
 
   void Add(ClockReading reading, size_t votes);
   void AddSilentMember() { all_answered_ = false; }
+  // No life counts from a later time without a witness.
+  void Dispute(Duration owners_time) { undisputed_ = owners_time; }
+  // Nor do all members vouch for a later one.
+  void Veto(Duration owners_time) { vouched_max_ = owners_time; }
   // Nothing without a quorum.
   std::optional<TimeSpan> Result() const;
   // By how much leaps and starts keep the span's start behind the wall clocks.
@@ -43,6 +53,8 @@ class ClockVote {
 
   size_t votes_needed_;
   Duration known_;
+  Duration undisputed_ = Duration::max();
+  Duration vouched_max_ = Duration::max();
   bool all_answered_ = true;
   absl::InlinedVector<Duration, 6> walls_;         // Sorted, with one for each vote.
   absl::InlinedVector<ClockReading, 4> readings_;  // Sorted by their starts.

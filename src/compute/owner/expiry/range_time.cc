@@ -32,9 +32,10 @@ RangeTime::RangeTime(Lane& lane, Replicator& log)
 
 TimeSpan RangeTime::At(TimeSpan clocks) const {
   const UnixMs logged = log_.state().time;
+  const UnixMs lead = logged - std::min(logged, clocks.latest);
   clocks.earliest = std::max(clocks.earliest, logged);
   clocks.latest = std::max(clocks.latest, logged);
-  clocks.disputed = std::min(clocks.disputed, clocks.latest - clocks.earliest);
+  clocks.disputed = std::min(clocks.disputed, clocks.latest - clocks.earliest) + lead;
   return clocks;
 }
 
@@ -49,7 +50,8 @@ UnixMs RangeTime::GuessLead() const {
 UnixMs RangeTime::GuessLag() const {
   if (!has_deadlines()) return 0;
   const ClockVote vote = clocks_.Guess();
-  return std::max<UnixMs>(vote.HeldBack() / 1ms, At(vote.Result().value_or(TimeSpan{})).disputed);
+  const TimeSpan now = At(vote.Result().value_or(TimeSpan{}));
+  return std::max<UnixMs>(vote.HeldBack() / 1ms, std::min(now.disputed, now.latest - now.earliest));
 }
 
 bool RangeTime::MayHavePassed(UnixMs deadline) {
@@ -145,11 +147,12 @@ void RangeTime::Approach(const wire::TimeStop& stop, Replicator::Waiter waiter) 
   WithClocks(std::move(waiter), [this, stop](TimeSpan now, Replicator::Waiter then) {
     TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
     if (entry == nullptr) return then(false);
-    // Another range is witness enough for a time that all who answer have reached. But it may have
-    // had only an owner's clock for it, so it is believed no further than logged times may differ.
-    const UnixMs credible = std::min(now.latest - now.disputed, now.earliest + kLoggedAgeMax);
-    if (stop.reached <= credible && clocks_.Learn(stop.reached)) {
-      return Approach(stop, std::move(then));
+    // Ranges that lack a witness lag by as much more as their logged times were older. The other
+    // range's time serves this stop alone, so that steps do not add up.
+    if (now.earliest < stop.reached && stop.reached <= now.earliest + kLoggedAgeMax) {
+      const UnixMs credible = clocks_.Credible(now);
+      const auto waited = static_cast<UnixMs>((lane_.loop.now() - entry->began) / 1ms);
+      if (stop.reached <= credible) now.earliest = std::min(credible, stop.reached + waited);
     }
     if (stop.reached > now.earliest + kSkewMax) {
       entry->excused = true;

@@ -31,12 +31,18 @@ Duration ReplicaClocks::Known() const { return known_ + (lane_.loop.now() - know
 
 // A range without deadlines has not kept its time, and has no key that a wrong one could end. Nor
 // has an owner of 0.3 kept it. A lost member will never vouch for a time. In these cases the lane's
-// wall clock stands in.
+// wall clock stands in. Otherwise it keeps the keys from three replicas that have started ahead.
 ClockVote ReplicaClocks::NewVote() const {
   const bool stands_in =
       log_.state().deadline_max == 0 || log_.state().level < kKeptTimeLevel || log_.CountLost() > 0;
-  const Duration presumed(stands_in ? lane_.loop.WallTime() : 0);
-  return {log_.state().votes().needed(), std::max(Known(), presumed)};
+  const Duration wall_time(lane_.loop.WallTime());
+  // What it showed before a leap back must not end a key, so it stands in only where there is none.
+  const Duration highest = std::max(wall_time, first_wall_time_);
+  const Duration presumed = log_.state().deadline_max == 0 ? highest : wall_time;
+  ClockVote vote(log_.state().votes().needed(), std::max(Known(), stands_in ? presumed : 0ns));
+  vote.Dispute(wall_time);
+  if (!stands_in && log_.state().time != 0) vote.Veto(wall_time);
+  return vote;
 }
 
 std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
@@ -58,12 +64,22 @@ std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
   return span;
 }
 
-bool ReplicaClocks::Learn(UnixMs reached) {
+void ReplicaClocks::Learn(UnixMs reached) {
   const Duration time = reached * 1ms;
-  if (time <= Known()) return false;
+  if (time <= Known()) return;
   known_ = time;
   known_at_ = lane_.loop.now();
-  return true;
+}
+
+UnixMs ReplicaClocks::Credible(TimeSpan now) const {
+  if (now.shown <= now.earliest) return now.earliest;
+  const Duration known = now.earliest * 1ms;
+  Duration time = known;
+  for (auto& [name, peer] : lane_.peers) {
+    if (const std::optional<ClockReading> reading = lane_.clocks.Of(peer).Guess())
+      time = std::max(time, BorneOutBy(*reading, known));
+  }
+  return std::min(now.shown, static_cast<UnixMs>(time / 1ms));
 }
 
 ClockVote ReplicaClocks::Guess() const {

@@ -13,6 +13,8 @@ struct TimeSpan {
   UnixMs disputed = 0;
   // The last start of a replica's node that `earliest` has passed.
   UnixMs last_start = 0;
+  // Every replica that answered has reached this, though it may lack a witness.
+  UnixMs shown = 0;
 };
 
 }  // namespace weir::owner

@@ -32,24 +32,28 @@ void ExpectNothingStored(Scene& scene) {
 }
 
 TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
+  enum Away { kNever, kAfterTheWrite, kBeforeTheWrite };
   for (size_t wrong = 0; wrong < 4; ++wrong) {
     for (const Duration error : {Duration(1000h), Duration(-1000h)}) {
-      for (const bool one_is_away : {false, true}) {
-        SCOPED_TRACE(fmt::format("{} {} {}", wrong, error / 1h, one_is_away));
+      for (const Away away : {kNever, kAfterTheWrite, kBeforeTheWrite}) {
+        // See NoLifeIsCountedFromEitherOfTwoClocksThatAreFarApart.
+        if (away == kBeforeTheWrite && wrong < 3) continue;
+        SCOPED_TRACE(fmt::format("{} {} {}", wrong, error / 1h, fmt::underlying(away)));
         Scene scene(3);
         scene.Put("other", "v");
         Host& host = wrong < 3 ? scene.memory(wrong).host() : scene.compute().host();
         host.wall_offset = error;
+        if (away == kBeforeTheWrite) scene.memory(0).Kill();
         ASSERT_EQ(scene.Write({Expiring("k", "v", 10500ms)}), Code::kOk);
         const Duration deadline = scene.now() + 10500ms;
-        if (one_is_away) scene.memory((wrong + 1) % 3).Kill();
+        if (away == kAfterTheWrite) scene.memory((wrong + 1) % 3).Kill();
         scene.Pass(5s);
         host.wall_offset = -error;
         scene.Pass(deadline - 50ms - scene.now());
         EXPECT_EQ(scene.Get("k"), "v");
         scene.Pass(deadline + 10ms - scene.now());
         // Nothing tells which of two clocks is right, so the key is kept.
-        EXPECT_EQ(scene.Get("k"), one_is_away && wrong < 3 && error > 0s ? "v" : "no value");
+        EXPECT_EQ(scene.Get("k"), away != kNever && wrong < 3 && error > 0s ? "v" : "no value");
       }
     }
   }
@@ -289,23 +293,28 @@ TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
 }
 
 // The upper range logs the wrong time with its first deadline. Returns what is left of a key in the
-// lower range, with half the error to live, after a read of both.
-std::string AfterAReadBesideAWrongTime(std::chrono::milliseconds error) {
+// lower range, with half the error left to live, after a read of both and a change of owner.
+std::string AfterAReadBesideAWrongTime(std::chrono::milliseconds error,
+                                       std::chrono::milliseconds delay = 0s) {
+  const std::chrono::milliseconds life = error / 2 + delay;
   Scene scene(3);
   FinishUpgrade(scene);
   EXPECT_TRUE(scene.Call(wire::Split{"m"}));
-  EXPECT_EQ(scene.Write({Expiring("a", "v", error / 2)}), Code::kOk);
+  EXPECT_EQ(scene.Write({Expiring("a", "v", life)}), Code::kOk);
   scene.compute().host().wall_offset = error;
   RestartWithClocksOffBy(scene, {0, 1}, error);
   EXPECT_EQ(scene.Write({Expiring("y", "v", 720h)}), Code::kOk);
   scene.StopCleanly(2);
-  scene.Pass(2s);
+  scene.Pass(2s + delay);
   EXPECT_EQ(scene.Get("a"), "v");
   scene.UseClient(0, [](Store& store) {
     store.MultiGet(std::vector<std::string_view>{"a", "z"},
                    [](const Status& /*status*/, auto /*values*/) {});
   });
   scene.Pass(3s);
+  const Route lower = scene.Call(wire::Confirm{"a"}).value();
+  scene.RestartComputeAndClient();
+  EXPECT_TRUE(scene.Take(lower));
   return scene.Get("a");
 }
 
@@ -314,9 +323,39 @@ TEST_F(Scenario, AReadCarriesNoTimeThatIsFarAheadIntoAnotherRange) {
   EXPECT_EQ(AfterAReadBesideAWrongTime(11min), "v");
 }
 
-TEST_F(Scenario, OpenBugAReadCarriesATimeThatIsMinutesAheadIntoAnotherRange) {
-  const std::string value = AfterAReadBesideAWrongTime(8min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "v"), "no value");
+TEST_F(Scenario, NorOneThatIsAheadByMoreThanTheFaultHasLasted) {
+  EXPECT_EQ(AfterAReadBesideAWrongTime(8min), "v");
+  EXPECT_EQ(AfterAReadBesideAWrongTime(30s), "v");
+  EXPECT_EQ(AfterAReadBesideAWrongTime(2min, /*delay=*/70s), "v");
+}
+
+// The lower range's logged time is a few seconds older than the upper one's.
+TEST_F(Scenario, RangesThatLagByDifferentGapsAreReadTogetherOnceTheirNodesHaveRunAsLong) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  const Route lower = scene.Call(wire::Confirm{"a"}).value();
+  ASSERT_EQ(scene.Write({Expiring("a", "v", 20s)}), Code::kOk);
+  scene.Pass(8s);
+  ASSERT_EQ(scene.Write({Expiring("x", "v", 12s)}), Code::kOk);
+  scene.Pass(100ms);
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  scene.Pass(1h);
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(lower) && scene.Take(upper));
+  scene.Pass(13s);
+  ASSERT_EQ(scene.Get("x"), "no value");
+  ASSERT_EQ(scene.Get("a"), "v");
+  std::optional<size_t> row_count;
+  scene.UseClient(0, [&](Store& store) {
+    store.Scan({}, [&](const Status& status, std::span<const Row> rows) {
+      if (status.ok()) row_count = rows.size();
+    });
+  });
+  scene.Pass(1s);
+  EXPECT_EQ(row_count, 0);
 }
 
 // An owner of 0.3 logs no time while the replicas restart. Nor does a dead one.
@@ -394,9 +433,53 @@ TEST_F(Scenario, ASlowClockOnTheNodeThatHasRunLongestHoldsNoKeyBack) {
   }
 }
 
+TEST_F(Scenario, ThreeNodesThatStartWithWrongClocksExpireNoKeyIfTheOwnersIsRight) {
+  Scene scene(3);
+  StopAllForAMinute(scene);
+  for (const size_t index : {0, 1, 2}) {
+    scene.memory(index).host().wall_offset = 1000h;
+    scene.memory(index).Start();
+  }
+  ChangeOwner(scene);
+  EXPECT_EQ(scene.Get("short"), "no value");
+  EXPECT_EQ(scene.Get("long"), "v");
+  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
+  EXPECT_GT(ReportOnFirst(scene).time_lag_ms, UnixMs{999h / 1ms});
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
+  ExpectLifeOf(scene, 1s);
+  EXPECT_EQ(scene.Get("long"), "v");
+}
+
+TEST_F(Scenario, ASlowOwnerHoldsKeysBackAfterAStopOnlyUntilItIsMended) {
+  Scene scene(3);
+  StopAllForAMinute(scene);
+  scene.compute().host().wall_offset = -1000h;
+  for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
+  ChangeOwner(scene);
+  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
+  scene.compute().host().wall_offset = 0h;
+  EXPECT_EQ(scene.Get("short"), "no value");
+  ExpectLifeOf(scene, 1s);
+}
+
+// With one away, nothing tells this from two replicas that have started ahead.
+TEST_F(Scenario, AnOwnerThatStartsSlowGivesAFirstKeyItsLifeOrRefusesIt) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  scene.compute().host().wall_offset = -1000h;
+  ChangeOwner(scene);
+  scene.StopCleanly(2);
+  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
+  scene.memory(2).Start();
+  scene.Pass(2s);
+  ExpectLifeOf(scene, 1s);
+}
+
 TEST_F(Scenario, OpenBugThreeNodesThatStartWithWrongClocksExpireKeys) {
   Scene scene(3);
+  FinishUpgrade(scene);
   ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
+  scene.compute().host().wall_offset = 1000h;
   RestartWithClocksOffBy(scene, {0, 1, 2}, 1000h);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scene.Get("k"), "v"), "no value");
 }
@@ -427,6 +510,47 @@ TEST_F(Scenario, ClocksThatDisagreeLengthenNoLifeForGood) {
   ExpectLifeOf(scene, 1s);
 }
 
+// Whether a lock that is asked for beside two replicas that have started ahead, with the third
+// away, is still held long after its time, when all is mended.
+bool OutlivesTwoWrongStarts(Duration owners_error) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  EXPECT_EQ(scene.Write({Expiring("fare", "v", 720h)}), Code::kOk);
+  scene.compute().host().wall_offset = owners_error;
+  RestartWithClocksOffBy(scene, {0, 1}, 3h);
+  scene.StopCleanly(2);
+  const Code code = scene.Write({Expiring("lock", "v", 10s)});
+  EXPECT_TRUE(code == Code::kOk || code == Code::kBusy);
+  scene.compute().host().wall_offset = 0h;
+  scene.memory(2).Start();
+  scene.Pass(2s);
+  RestartWithClocksOffBy(scene, {0, 1}, 0h);
+  scene.Pass(20s);
+  return scene.Get("lock") != "no value";
+}
+
+TEST_F(Scenario, NorDoTwoThatStartAheadIfTheOwnersIsRight) {
+  EXPECT_FALSE(OutlivesTwoWrongStarts(0h));
+}
+
+TEST_F(Scenario, OpenBugTheyDoIfTheOwnersIsAsWrong) {
+  const bool is_late = OutlivesTwoWrongStarts(3h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
+}
+
+TEST_F(Scenario, NoLifeIsCountedFromARangesTimeThatIsAhead) {
+  Scene scene(3);
+  ASSERT_EQ(scene.Write({Expiring("a", "v", 30s)}), Code::kOk);
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 1min);
+  ASSERT_EQ(scene.Get("a"), "no value");
+  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
+  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
+  EXPECT_EQ(scene.Write({Expiring("fare", "v", 24h)}), Code::kOk);
+  EXPECT_EQ(ReportOnFirst(scene).time_lag_ms, 0);
+  scene.Pass(1min);
+  ExpectLifeOf(scene, 1s);
+}
+
 TEST_F(Scenario, ExpiryCatchesUpWithALeapThatStays) {
   Scene scene(3);
   for (const size_t index : {0, 1, 2}) scene.memory(index).host().wall_offset = 20s;
@@ -452,7 +576,8 @@ TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
   EXPECT_EQ(scene.Write({put}), Code::kBusy);
   put.expiry_ms = 1000;
   EXPECT_EQ(scene.Write({put}), Code::kOk);
-  ASSERT_EQ(scene.Write({Expiring("b", "v", 1h)}), Code::kOk);
+  EXPECT_EQ(scene.Write({Expiring("b", "v", 1h)}), Code::kBusy);
+  ASSERT_EQ(scene.Write({Expiring("b", "v", 200'000h)}), Code::kOk);
   EXPECT_EQ(scene.Get("b"), "v");
   EXPECT_GT(ReportOnFirst(scene).time_lead_ms, UnixMs{999h / 1ms});
 
