@@ -1,4 +1,5 @@
 #include "testing/sim/actors/feed_reader.h"
+#include "testing/sim/checks/clock_refusals.h"
 
 #include <charconv>
 
@@ -77,7 +78,7 @@ void FeedReader::OpenSnapshot() {
   const auto ttl = ceil<std::chrono::milliseconds>(finishing_ ? 20s : settings_.storm_length);
   const auto on_open = [this](Status status, std::string_view id) {
     if (status.message == client::kClocksApart.message) {
-      if (world().clocks_are_right())
+      if (!ClocksMayRefuseRead(world()))
         world().Fail("a snapshot is refused for clocks that are right");
       opener_.emplace(loop_, Addresses());
     }

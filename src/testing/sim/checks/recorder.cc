@@ -1,4 +1,5 @@
 #include "testing/sim/checks/recorder.h"
+#include "testing/sim/checks/clock_refusals.h"
 
 #include <algorithm>
 #include <charconv>
@@ -162,7 +163,7 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     const bool writes = std::ranges::any_of(call.steps, &Step::is_logged);
     if (status.message.starts_with("the memory nodes' clocks disagree")) {
       // Wrong clocks stay wrong when the cluster heals.
-      allowed = !world_.clocks_are_right();
+      allowed = writes ? ClocksMayRefuseWrite(world_) : ClocksMayRefuseRead(world_);
       if (writes) refused_for_clocks_[call.client] = tick_;
     } else if (writes && call.began <= refused_for_clocks_[call.client]) {
       allowed = true;  // A client sheds the writes that wait behind a refused one.

@@ -43,7 +43,9 @@ Loop::~Loop() {
 }
 
 uint64_t Loop::WallTime() const {
-  return (kWallTimeAtStart + host_.wall_offset + host_.Ticks(world_.now())).count();
+  const Duration time = host_.wall_offset + host_.Ticks(world_.now());
+  if (host_.is_server) world_.NoteClockError(time - world_.now());
+  return (kWallTimeAtStart + time).count();
 }
 
 void Loop::Post(Task task) {

@@ -27,6 +27,7 @@ struct Host {
   void SetPace(Duration now, int64_t percent, Duration pause = {});
 
   std::string name;
+  bool is_server = name.starts_with("memory-") || name.starts_with("compute-");
   Duration boot_offset{};
   int64_t clock_percent = 100;  // The pace of the monotonic clock.
   Duration wall_offset{};

@@ -43,6 +43,12 @@ class World {
   bool clocks_are_right() const { return clock_fault_count_ == 0; }
   int clock_fault_count() const { return clock_fault_count_; }
   void DistrustClocks() { ++clock_fault_count_; }
+  // How far apart the true time and all the wall times that servers have read may lie.
+  Duration clock_spread() const { return clock_error_max_ - clock_error_min_; }
+  void NoteClockError(Duration error) {
+    clock_error_min_ = std::min(clock_error_min_, error);
+    clock_error_max_ = std::max(clock_error_max_, error);
+  }
 
   // Only the first failure is kept.
   void Fail(std::string reason);
@@ -82,6 +88,8 @@ class World {
   Duration disturbed_until_{};
   bool calm_ = false;
   int clock_fault_count_ = 0;
+  Duration clock_error_min_{};
+  Duration clock_error_max_{};
   std::string failure_;
   uint64_t digest_ = 0;
   std::string_view actor_;
