@@ -15,7 +15,7 @@ enum class Code : uint8_t {
   kBusy = 2,          // Overload, or no quorum.
   kRetry = 3,         // A race with a split, a move or a restart. Try again soon.
   kElsewhere = 4,     // Not this lane's key. Detail: an encoded optional<Route>, its best guess.
-  kStaleNumber = 5,   // The write's number is below the floor. Detail: that floor, as a Fixed64.
+  kStaleNumber = 5,   // The write's number is below the floor. Detail: a Fixed64 to pass instead.
   kOutOfOrder = 6,    // The write that this one must follow has not arrived.
   kExpired = 7,       // The position to read at is no longer kept.
   kRevoked = 8,       // The ticket was revoked by a fence or a restart.

@@ -34,6 +34,8 @@ struct Options {
   size_t comparison_page_size = kMiB;
   // How long a reader of the change feed may be away.
   Duration feed_retention = 1h;
+  // A range forgets the writes that are an hour old once they take so much of its retry table.
+  size_t old_retries_size_max = 4 * kKiB;
   uint32_t known_level = kKnownLevel;  // Only the simulator plays other releases.
 };
 

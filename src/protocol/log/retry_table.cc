@@ -137,6 +137,16 @@ size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
   return bytes_ - Below(known->second.outcomes, floor).second;
 }
 
+size_t RetryTable::BytesBelow(uint64_t horizon) const {
+  size_t bytes = 0;
+  for (const auto& [id, client] : clients_) {
+    const auto [end, entry_bytes] = Below(client.outcomes, horizon);
+    bytes += entry_bytes;
+    if (end == client.outcomes.end() && client.floor <= horizon) bytes += kClientOverhead;
+  }
+  return bytes;
+}
+
 void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   if (floor <= client.floor) return;
   client.floor = floor;

@@ -71,6 +71,8 @@ class RetryTable {
   // raised.
   size_t bytes() const { return bytes_; }
   size_t BytesWithFloor(uint64_t client, uint64_t floor) const;
+  // What Forget() would free.
+  size_t BytesBelow(uint64_t horizon) const;
 
  private:
   struct Client {

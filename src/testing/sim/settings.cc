@@ -159,6 +159,8 @@ Settings Settings::Draw(Chance& chance, Faults faults) {
   settings.has_feed_reader = settings.call_count % 3 == 0;
   // Either streams end during the run, or no clock jumps far enough to end a file.
   settings.owner.feed_retention = settings.call_count % 8 == 0 ? settings.storm_length : 100'000h;
+  // Few runs have so many clients that a range would forget any.
+  if (settings.call_count % 5 != 0) settings.owner.old_retries_size_max = 0;
   const bool drawn = chance.OneIn(4);
   if (faults == Faults::kBySeed ? drawn : faults == Faults::kBeyond) GoBeyond(chance, settings);
   return settings;

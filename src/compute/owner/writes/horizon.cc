@@ -8,16 +8,17 @@ namespace {
 constexpr Duration kPeriod = 10s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kLargeSize = 256 * kKiB;
-// A small table costs little to keep, and a client may stand still amid a write.
-constexpr Duration kSmallTablesLag = 1h;
+// A client may stand still amid a write.
+constexpr Duration kLongLag = 1h;
 
 }  // namespace
 
 // A new owner waits for the writes in doubt to be sent again, in case its clock is ahead. A large
 // table cannot wait, as the next owner may come first.
-Horizon::Horizon(io::Loop& loop, Replicator& log)
+Horizon::Horizon(io::Loop& loop, Replicator& log, size_t old_size_max)
     : loop_(loop),
       log_(log),
+      old_size_max_(old_size_max),
       due_(loop.now() + (table_is_large() ? kRetryDelay : kPeriod)),
       timer_(loop, [this] {
         if (log_.serving() && log_.quorum_keeps_up() && log_.state().sealed == 0) RaiseIfDue();
@@ -28,6 +29,11 @@ Horizon::Horizon(io::Loop& loop, Replicator& log)
   if (highest > loop.WallTime() + wire::Write::kHorizonLag.count()) {
     marks_.push_back({loop.now() - wire::Write::kHorizonLag, highest});
   }
+}
+
+uint64_t Horizon::Before(Duration lag) const {
+  const uint64_t wall = loop_.WallTime();
+  return wall - std::min<uint64_t>(wall, lag.count());
 }
 
 uint64_t Horizon::Highest() const {
@@ -47,11 +53,13 @@ void Horizon::Watch() {
 void Horizon::RaiseIfDue() {
   if (loop_.now() < due_) return;
   due_ = loop_.now() + kPeriod;
-  const uint64_t wall = loop_.WallTime();
-  const Duration lag = table_is_small() ? kSmallTablesLag : wire::Write::kHorizonLag;
-  const uint64_t by_clock = wall - std::min<uint64_t>(wall, lag.count());
-  const uint64_t wanted = std::max(by_clock, ByAge());
-  if (wanted > log_.retries().horizon()) log_.Append(log::Kind::kHorizon, log::Horizon{wanted});
+  const log::RetryTable& retries = log_.retries();
+  uint64_t wanted = std::max(HighestByClock(), ByAge());
+  if (retries.BytesBelow(wanted) <= Quota::kSmallSize) {
+    wanted = Before(kLongLag);
+    if (retries.BytesBelow(wanted) < old_size_max_) return;
+  }
+  if (wanted > retries.horizon()) log_.Append(log::Kind::kHorizon, log::Horizon{wanted});
 }
 
 uint64_t Horizon::ByAge() {

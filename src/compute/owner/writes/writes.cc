@@ -116,7 +116,7 @@ Writes::Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>
           [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
       watches_(lane.watches, lane.loop.Random(), log.range().id,
                log.state().history.terms.back().start),
-      horizon_(lane.loop, log) {
+      horizon_(lane.loop, log, lane.options.old_retries_size_max) {
   CountResults();
 }
 
@@ -243,7 +243,9 @@ bool Writes::RefuseIfOutOfPlace(Requester to, const wire::Write& request,
   if (!log_.range().bounds.Contains(operations.front().key) || log_.state().sealed != 0) {
     lane_.server.Fail(to, Code::kRetry, "the range was split or joined");
   } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
-    lane_.server.Fail(to, Code::kStaleNumber, Encoded(Fixed64(floor)));
+    // A client that only passed a floor which trails by far would soon be below it again.
+    const Fixed64 next_floor = std::max(floor, horizon_.HighestByClock());
+    lane_.server.Fail(to, Code::kStaleNumber, Encoded(next_floor));
   } else if (AwaitsPredecessor(request)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
   } else if (!HasRoomToRemember(retries, request, as_refusal ? operations.first(0) : operations)) {

@@ -93,6 +93,7 @@ class Retries : public Scenario {
                        .memory_count = 3,
                        .memory_lanes = 1,
                        .lease_timeout = 200ms,
+                       .owner = {.old_retries_size_max = 0},
                        .replica = {.memtable_size = 8 * kMiB, .journal_size = 64 * kMiB},
                        .arena = {.budget = 128 * kMiB, .log_budget = 96 * kMiB}}};
 };

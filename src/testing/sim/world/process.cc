@@ -4,11 +4,6 @@
 #include "testing/sim/world/socket.h"
 
 namespace weir::sim {
-namespace {
-
-constexpr Duration kWallTimeAtStart = 1'800'000'000s;
-
-}  // namespace
 
 Host::Host(std::string name, World& world, const Physics& physics) : name(std::move(name)) {
   Chance& chance = world.chance();

@@ -17,6 +17,8 @@ namespace weir::sim {
 class Network;
 class Socket;
 
+inline constexpr Duration kWallTimeAtStart = 1'800'000'000s;
+
 // A machine: its name, which is also its address, and its clocks. It outlives its processes.
 struct Host {
   Host(std::string name, World& world, const Physics& physics);
