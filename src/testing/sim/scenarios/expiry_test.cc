@@ -31,7 +31,12 @@ void ExpectNothingStored(Scene& scene) {
   }
 }
 
-TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
+void FinishUpgrade(Scene& scene) {
+  scene.compute().directory()->RaiseLevel(kKnownLevel);
+  scene.Pass(3s);
+}
+
+void ExpectExpiryOnTimeWhicheverOneClockIsWrong(bool is_upgraded) {
   enum Away { kNever, kAfterTheWrite, kBeforeTheWrite };
   for (size_t wrong = 0; wrong < 4; ++wrong) {
     for (const Duration error : {Duration(1000h), Duration(-1000h)}) {
@@ -40,6 +45,7 @@ TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
         if (away == kBeforeTheWrite && wrong < 3) continue;
         SCOPED_TRACE(fmt::format("{} {} {}", wrong, error / 1h, fmt::underlying(away)));
         Scene scene(3);
+        if (is_upgraded) FinishUpgrade(scene);
         scene.Put("other", "v");
         Host& host = wrong < 3 ? scene.memory(wrong).host() : scene.compute().host();
         host.wall_offset = error;
@@ -56,6 +62,13 @@ TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
         EXPECT_EQ(scene.Get("k"), away != kNever && wrong < 3 && error > 0s ? "v" : "no value");
       }
     }
+  }
+}
+
+TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
+  for (const bool is_upgraded : {false, true}) {
+    SCOPED_TRACE(is_upgraded);
+    ExpectExpiryOnTimeWhicheverOneClockIsWrong(is_upgraded);
   }
 }
 
@@ -237,11 +250,6 @@ void ChangeOwner(Scene& scene) {
   ASSERT_TRUE(scene.Take(scene.first));
 }
 
-void FinishUpgrade(Scene& scene) {
-  scene.compute().directory()->RaiseLevel(kKnownLevel);
-  scene.Pass(3s);
-}
-
 TEST_F(Scenario, TwoNodesThatStartWithWrongClocksExpireNoKey) {
   for (const bool all_are_wrong : {false, true}) {
     SCOPED_TRACE(all_are_wrong);
@@ -293,10 +301,10 @@ TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
 }
 
 // The upper range logs the wrong time with its first deadline. Returns what is left of a key in the
-// lower range, with half the error left to live, after a read of both and a change of owner.
+// lower range, which has yet to expire, after a read of both and a change of owner.
 std::string AfterAReadBesideAWrongTime(std::chrono::milliseconds error,
                                        std::chrono::milliseconds delay = 0s) {
-  const std::chrono::milliseconds life = error / 2 + delay;
+  const std::chrono::milliseconds life = error / 2 + delay / 2;
   Scene scene(3);
   FinishUpgrade(scene);
   EXPECT_TRUE(scene.Call(wire::Split{"m"}));
@@ -326,7 +334,7 @@ TEST_F(Scenario, AReadCarriesNoTimeThatIsFarAheadIntoAnotherRange) {
 TEST_F(Scenario, NorOneThatIsAheadByMoreThanTheFaultHasLasted) {
   EXPECT_EQ(AfterAReadBesideAWrongTime(8min), "v");
   EXPECT_EQ(AfterAReadBesideAWrongTime(30s), "v");
-  EXPECT_EQ(AfterAReadBesideAWrongTime(2min, /*delay=*/70s), "v");
+  EXPECT_EQ(AfterAReadBesideAWrongTime(2min, /*delay=*/64s), "v");
 }
 
 // The lower range's logged time is a few seconds older than the upper one's.

@@ -22,7 +22,7 @@ class StaleNumbers : public Scenario {
   // By a new client, whose clock is that far ahead.
   wire::Write Append(Duration ahead = {}) {
     return {.client = ++client_count,
-            .number = static_cast<uint64_t>((kWallTimeAtStart + scene.now() + ahead).count()),
+            .number = static_cast<uint64_t>((kWallTimeAtStart + scene.now() + skipped + ahead).count()),
             .operations = append.view()};
   }
 
@@ -43,15 +43,18 @@ class StaleNumbers : public Scenario {
     }
   }
 
-  // Long enough for the owner to think of the horizon.
+  // At least 11 s, for the owner to think of the horizon. Wall clocks skip the rest.
   void WriteAfter(Duration time) {
-    scene.Pass(time);
+    skipped += time - 11s;
+    scene.compute().host().wall_offset += time - 11s;
+    scene.Pass(11s);
     scene.Put("other", "");
     scene.Pass(100ms);
   }
 
   Scene scene{3};
   Buffer append;
+  Duration skipped{};
   uint64_t horizon = 0;
   size_t table_size = 0;
   uint64_t client_count = 0;
