@@ -13,9 +13,11 @@ That is about a thousand clients, or 2,500 writes whose results their clients ha
 
 We had turned that down on paper, as it would "fail just the same on a busy range". But the table grows with the clients and the writes in flight, not with their rate.
 
-**What is left.** A pause of over an hour, or of over 30 s while the table is larger. Only a table without bounds could settle every such write, since a range cannot tell a client that pauses from one that has gone.
+A busy range still forgot the paused client after 30 s, although that freed next to nothing. So [only old results count now](bug-a-stale-number-stays-in-doubt.md), and a range with under 4 KiB of those forgets nobody.
+
+**What is left.** A pause of over an hour in a range that has 4 KiB of results as old, or of over 30 s at 32 KiB. Only a table without bounds could settle every such write, since a range cannot tell a client that pauses from one that has gone.
 Noticing that a write never left would not help a client that polled once before its pause. A thread that polls for the program would not run while the whole process is stopped.
 
 **Cost.** One more reading of the clock for each write. Up to 32 KiB more in a range's state, which each take-over copies.
 
-**Tests.** `WritesTest.AWriteThatIsIssuedAfterAPauseSurvivesALostConnection`, `Retries.ASmallTableSettlesTheWritesOfAClientThatStoodStill` and `tests/test_slow_polls.py`. The scenario after the second shows what is left.
+**Tests.** `WritesTest.AWriteThatIsIssuedAfterAPauseSurvivesALostConnection`, `Retries.ASmallTableSettlesTheWritesOfAClientThatStoodStill` and `tests/test_slow_polls.py`. The scenario after the second shows what is left. Also `AWriteIsSettledOnceAfterAPauseOfHours` and `RecentResultsOfOthersDoNotShortenThePause`.

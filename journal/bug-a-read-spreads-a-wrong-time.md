@@ -1,21 +1,28 @@
 # One read carried a wrong time into another range, and erased its keys
 
-**Status: bounded.** An error of up to ten minutes is still carried over.
+**Status: fixed.** A read now makes a key early by no more than the clocks have been wrong, as [two wrong clocks](bug-two-wrong-clocks-harm-later-keys.md) do without it.
 
 **Found by** an independent tester (a model), on the fixes to the core.
 
 **How it showed.** A key had an hour to live. Two machines, each with a memory and a compute node, restarted three hours ahead. Another range got its first deadline, and so logged the wrong time.
 The third memory node stopped. After one `MGET` of both ranges the key was gone for good, in 3 of 3 runs.
 
-**Cause.** An owner took a reader's word that another range had reached a time, unless a replica that answered denied it. But that range had had [only its owner's clock](bug-two-wrong-clocks-harm-later-keys.md) for it.
+**Cause.** An owner took a reader's word that another range had reached a time, unless a replica that answered denied it. But that range had had only its owner's clock for it.
 
-**Fix.** Such a time is believed only if it is at most ten minutes ahead of the range's own. Idle ranges log their times that often, so they lag by up to that much more than each other after a stop of all replicas.
-The tester's `MGET` now gets `BUSY` and the key stays, in 3 of 3 runs.
+**Fix.** Some memory node must bear the time out, and it need not be a replica of the range. One that has run since the range's known time is a witness.
+One that started later bears out a step as long as it has run, short of its own start. The time serves that one read, and does not become known, so steps do not add up.
 
-**Failed attempt.** Believing no other range also saves the key when the error is eight minutes. But a scan is then refused under right clocks after a stop of one minute, and `RightClocksStopNoReadThoughOneRangeLacksAWitness` fails.
+**Failed attempts.**
 
-**Not tried.** The absent member's last reading could deny the time, but a new owner has none. A time record could say that it rests on an owner's clock, which changes the log and the wire.
+- Believing any step of up to ten minutes, by which idle ranges' logged times differ. An error of eight minutes still erased a key with four to live.
+- Believing no other range. After a stop of all replicas, with one away, scans were then refused under right clocks: both tests of right clocks below fail.
+- A step that may pass the node's start. The next owner then took that node for a witness, and an error of 2 minutes erased a key after 75 s.
 
-**Cost.** If all of a range's replicas have stopped and one stays away, it may lag over ten minutes behind another range. A read that would show the difference then gets `BUSY`, even with right clocks.
+**Cost.** If all of a range's replicas have stopped and one stays away, it may lag behind another range by more than its nodes have run. A read that would show the difference then gets `BUSY`, even with right clocks.
+That lasts until the range has closed its gap or the node is back, unless the owner's lane knows a memory node that ran through the stop.
+Some such refusal cannot be avoided. A range that gets its first deadline after a stop looks the same to everybody as one that gets it after two machines have started ahead.
 
-**Tests.** `AReadCarriesNoTimeThatIsFarAheadIntoAnotherRange` and `OpenBugAReadCarriesATimeThatIsMinutesAheadIntoAnotherRange` in `src/testing/sim/scenarios/expiry_test.cc`.
+**What remains** (read). A step is logged, so the next owner starts from it, and closes its gap that much sooner. To use that, a range must have a wrong time that is smaller than the error of the clocks.
+
+**Tests.** `AReadCarriesNoTimeThatIsFarAheadIntoAnotherRange`, `NorOneThatIsAheadByMoreThanTheFaultHasLasted` and `RangesThatLagByDifferentGapsAreReadTogetherOnceTheirNodesHaveRunAsLong` in `src/testing/sim/scenarios/expiry_test.cc`,
+and `RightClocksStopNoReadThoughOneRangeLacksAWitness`.

@@ -1,6 +1,6 @@
 # Two wrong clocks erased keys, even after they were mended
 
-**Status: bounded.** Keys are still erased if all three replicas start with clocks that are ahead.
+**Status: bounded.** Keys are still erased if all three replicas start with clocks that are ahead, and the owner's is too.
 
 **Found by** an independent tester (a model), on expiry.
 
@@ -30,7 +30,7 @@ A hundred keys with 30 days to live vanished from another range when it was join
 | Have a node take its steady time from its peers at a start | A restart would no longer end the lag behind a leap that mended the clocks. |
 
 **Cost.** A leap that mends all three clocks looks the same as one that spoils them. Keys are then late for as long as the leap was large, or until the nodes are restarted. A sleep that the kernel knows of is counted, and is no leap.
-A time to live [is refused](bug-a-late-deadline-stays.md) meanwhile. In a range whose time is ahead, new keys still expire late.
+A time to live [is refused](bug-a-late-deadline-stays.md) meanwhile. So it is in a range whose time is ahead.
 
 **Tests.** `ClocksThatLeapTogetherCostAKeyNoMoreThanTheLeapHasLasted` and `ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey` in `src/testing/sim/scenarios/expiry_test.cc`.
 
@@ -42,14 +42,15 @@ A node that starts has seen no leap, so its steady time was as wrong as its wall
 So it does not matter who has run longest, but who was running at a time that the range knows.
 
 - All members together may vouch for a gap, as after a stop of the whole cluster. Each speaks with the nearer of its two times, so one that has seen the leap objects, and one that was mended after its start does not.
+  The owner's clock must show the time too, if the range has kept its time. So memory nodes that all boot with a wrong clock erase nothing while the compute nodes' are right.
 - Where there is no witness, the owner moves the known time on by its monotonic clock. A gap thus closes after as long as it is wide, which keeps the bound above.
 - A range with deadlines logs its time with the first of them, after each start of a replica, and every ten minutes. No stored format changed.
-- A reader's word that another range has reached a time also makes it known, unless a replica's clock denies it or it is [over ten minutes ahead](bug-a-read-spreads-a-wrong-time.md). Without that, one seed of 1,500 had ranges lag by different gaps, and a read across them was refused under right clocks.
+- A reader's word that another range has reached a time counts as far as [a memory node bears it out](bug-a-read-spreads-a-wrong-time.md). Without that, one seed of 1,500 had ranges lag by different gaps, and a read across them was refused under right clocks.
 
-**Cost.** Those records, which a feed shows as an `expire` that ends no key. After a stop of all replicas, keys are late while one stays away or has a slow clock.
+**Cost.** Those records, which a feed shows as an `expire` that ends no key. After a stop of all replicas, keys are late while one stays away, or while one or the owner has a slow clock.
 A range that has never logged a time, as one that got its deadlines by a join, needs all three replicas once before any key expires.
 
-**What remains.** If all three start with clocks that are ahead, every clock agrees and none has seen a leap. After a stop of all, nothing tells that from a long stop. One by one, it is how an operator confirms a leap.
+**What remains.** If all three start with clocks that are ahead, and the owner's is too, every clock agrees and none has seen a leap. After a stop of all, nothing tells that from a long stop. One by one, it is how an operator confirms a leap.
 A range without deadlines has no known time, and takes its owner's clock for it. If that is as wrong as two replicas that have just started, a first `EXAT` there is taken for passed.
 The owner's clock also stands in for a member that was declared lost. Otherwise two survivors would be late after each stop. It stands in [below level 2](bug-amid-an-upgrade-keys-stop-expiring.md) too.
 Demanding all three there instead would let one slow clock refuse every range's first time to live.

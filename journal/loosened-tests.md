@@ -45,8 +45,8 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 | --- | --- |
 | `fail_over_without_etcd` | Outdated, as two copies now need etcd. Under `--ack disk` it is **looser than needed**: a sleep of 1 s checks no read, and the two nodes no longer die together. `--ack memory` keeps the old fault. |
 | The replaced node in `test_etcd.py` | Outdated only under `--ack disk`. The old demand is back for `--ack memory`. Both have a long lease, since a take-over after a stall would wait for etcd. Each passed 20 runs. |
-| The simulator's excuse for `BUSY` under wrong clocks | An excuse is needed, but this one is **too broad**. Any clock fault turns it on for good, even a jump of 1 ms, and so it holds in over half of the seeds. It should need an error as large as the manual names. The feed's reader still compares every row. |
-| `AKeyExpiresOnTimeWhicheverOneClockIsWrong` | Outdated for a wrong replica, whose refusal has its own test. But **one case was dropped**: a write with a wrong owner while a replica is away. By its author's account, a slow owner then makes a range's first key late. That needs a test of its own. |
+| The simulator's excuse for `BUSY` under wrong clocks | An excuse is needed, but this one was **too broad**. Any clock fault turned it on for good, even a jump of 1 ms. It now needs the servers' clocks to have been 2 s apart for a write, and 100 ms for a read. |
+| `AKeyExpiresOnTimeWhicheverOneClockIsWrong` | Outdated for a wrong replica, whose refusal has its own test. But **one case was dropped**: a write with a wrong owner while a replica is away. The case is back, at both levels. At level 2 a slow owner did make the first key late, which is [fixed](bug-a-late-deadline-stays.md#three-more-ways). |
 | The other changes in `expiry_test.cc` and `expiry_across_ranges_test.cc` | The old ones demanded the bugs. Stricter now. |
 | `FrontEnd::settled` | Sound. It waits for a state, and excuses no call. |
 | `AWitnessMayRestartWithAnotherClock` | Outdated. The checks are the same with a second witness, and the only witness's restart has its own test. |
