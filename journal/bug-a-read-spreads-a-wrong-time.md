@@ -16,7 +16,7 @@ One that started later bears out a step as long as it has run, short of its own 
 
 - Believing any step of up to ten minutes, by which idle ranges' logged times differ. An error of eight minutes still erased a key with four to live.
 - Believing no other range. After a stop of all replicas, with one away, scans were then refused under right clocks: both tests of right clocks below fail.
-- A step that may pass the node's start. The next owner then took that node for a witness, and an error of 2 minutes erased a key after 75 s.
+- A step that may pass the node's start. The next owner then took that node for a witness, and an error of 2 minutes erased a key after about 75 s.
 
 **Cost.** If all of a range's replicas have stopped and one stays away, it may lag behind another range by more than its nodes have run. A read that would show the difference then gets `BUSY`, even with right clocks.
 That lasts until the range has closed its gap or the node is back, unless the owner's lane knows a memory node that ran through the stop.

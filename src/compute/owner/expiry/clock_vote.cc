@@ -15,7 +15,8 @@ UnixMs InMs(Duration time) { return static_cast<UnixMs>(time / 1ms); }
 Duration BorneOutBy(const ClockReading& reading, Duration known) {
   if (reading.start <= known) return Earlier(reading);
   // Its start is left out, or the next owner would take the node for a witness.
-  return std::min({Earlier(reading), known + (reading.steady - reading.start), reading.start - 1ms});
+  return std::min(
+      {Earlier(reading), known + (reading.steady - reading.start), reading.start - 1ms});
 }
 
 void ClockVote::Add(ClockReading reading, size_t votes) {
@@ -61,7 +62,7 @@ std::optional<TimeSpan> ClockVote::Result() const {
                   .latest = InMs(latest) + 1,
                   .disputed = InMs(latest - std::max(earliest, std::min(slowest, undisputed_))),
                   .last_start = InMs(last_start),
- .shown = InMs(slowest)};
+                  .shown = InMs(slowest)};
 }
 
 Duration ClockVote::HeldBack() const {

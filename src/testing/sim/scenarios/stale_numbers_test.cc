@@ -21,9 +21,10 @@ class StaleNumbers : public Scenario {
 
   // By a new client, whose clock is that far ahead.
   wire::Write Append(Duration ahead = {}) {
-    return {.client = ++client_count,
-            .number = static_cast<uint64_t>((kWallTimeAtStart + scene.now() + skipped + ahead).count()),
-            .operations = append.view()};
+    return {
+        .client = ++client_count,
+        .number = static_cast<uint64_t>((kWallTimeAtStart + scene.now() + skipped + ahead).count()),
+        .operations = append.view()};
   }
 
   bool IsSettled(wire::Write write) {
@@ -35,7 +36,8 @@ class StaleNumbers : public Scenario {
   void LeaveResults(size_t kib_count) {
     Buffer read;
     wire::EncodeOperation(
-        read, {.kind = Operation::Kind::kRead, .key = "value", .report = Operation::Report::kValue});
+        read,
+        {.kind = Operation::Kind::kRead, .key = "value", .report = Operation::Report::kValue});
     for (; kib_count > 0; --kib_count) {
       wire::Write write = Append();
       write.operations = read.view();
