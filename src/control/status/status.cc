@@ -274,7 +274,7 @@ class Doctor {
     constexpr uint64_t kErrorMsMax = 2000;
     if (view.served->time_lead_ms > kErrorMsMax) {
       risks_
-          [{"the time by which keys expire is ahead of the clocks, so new keys expire late and "
+          [{"the time by which keys expire is ahead of the clocks, so short times to live and "
             "some deadlines are refused",
             "check the memory nodes' clocks; if they are right, it ends once they have caught up"}]
               .push_back(view.bounds());
@@ -282,8 +282,9 @@ class Doctor {
     if (view.served->time_lag_ms > kErrorMsMax) {
       risks_[{"the replicas' clocks have leapt ahead, disagree or lack a witness, so keys expire "
               "late and a time to live may be refused",
-              "bring back any memory node that is away, and set their clocks right; if this lasts, "
-              "restart them one by one"}]
+              "bring back any memory node that is away, and set all nodes' clocks right; if this "
+              "lasts, "
+              "restart the memory nodes one by one"}]
           .push_back(view.bounds());
     }
   }
