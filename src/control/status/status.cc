@@ -283,8 +283,7 @@ class Doctor {
       risks_[{"the replicas' clocks have leapt ahead, disagree or lack a witness, so keys expire "
               "late and a time to live may be refused",
               "bring back any memory node that is away, and set all nodes' clocks right; if this "
-              "lasts, "
-              "restart the memory nodes one by one"}]
+              "lasts, restart the memory nodes one by one"}]
           .push_back(view.bounds());
     }
   }
