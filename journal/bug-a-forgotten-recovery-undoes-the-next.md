@@ -27,7 +27,8 @@ A recovery needs its memory nodes to reach etcd, and one that missed it needs et
 
 - Neither recovery has a record, or the nodes of the one without reach an empty etcd first. The disks are then just as if the recovery with the higher epoch had come last and given the other's nodes up. So only the clocks order them, and no fix is possible.
 - The check is at etcd, not between nodes. A rival compute node that never stopped, and was cut off all the while, may call other nodes before it reaches etcd. Epochs may then decide as before.
-  So they may if a restored etcd still showed a rival memory node's lease at the recovery. The handshake would have to carry the lineage. That was read, and not built.
+  So they may if a restored etcd still showed a rival memory node's lease at the recovery. The handshake would have to carry the lineage. That was not built.
+  Two set-ups on real processes did not undo the later recovery, with and without a spare memory node that both sides knew. In both, the rival went on [serving its own old value](bug-cut-off-nodes-serve-after-a-recovery.md) while it was cut off from etcd.
 - A node that takes a copy while it has never reached etcd since a recovery lacks that recovery (read).
 
 **Tests.** `tests/test_rival_histories.py`, `LineageTest`, `APlanLeapsAboveTheLineage` and `TheLineageOutlastsDamageToOneCopyAndIsNotGuessed`.
