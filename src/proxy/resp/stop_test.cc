@@ -129,6 +129,32 @@ TEST_F(StopTest, ASlowReadDoesNotKeepBackTheReplyToALaterWrite) {
   EXPECT_TRUE(stopped);
 }
 
+TEST_F(StopTest, AnswersTheWritesThatAreStillOpenBeforeTheNodeEnds) {
+  Peer& other = Connect();
+  other.unsent.Append("WATCH w\nMULTI\nSET w 1\nEXEC\n");
+  Send("SET a 1\nGET a\nINCR b\nMULTI\nSET c 1\nEXEC\nDELRANGE x y\n");
+  Stop();
+  ASSERT_EQ(store.pending_count(), 5);
+  for (int i = 0; i < 13; ++i) Turn(1s);
+  EXPECT_EQ(peer.received, "");
+  Turn(1s);
+  const std::string refusal = "-BUSY the node is stopping\r\n";
+  const std::string unknown = "-UNKNOWN the node is stopping\r\n";
+  const std::string queued = "+OK\r\n+QUEUED\r\n";
+  const std::string replies = unknown + refusal + unknown + queued + unknown + unknown;
+  EXPECT_EQ(peer.received, replies);
+  EXPECT_EQ(other.received, refusal + queued + refusal);
+  EXPECT_TRUE(peer.finished && other.finished);
+
+  // The store's late answers go nowhere.
+  store.AnswerAll();
+  Turn();
+  EXPECT_EQ(peer.received, replies);
+  for (Peer* client : {&peer, &other}) client->receiver->OnClose(absl::UnavailableError("closed"));
+  Turn();
+  EXPECT_TRUE(stopped);
+}
+
 TEST_F(StopTest, EndsADelRangeOverVeryManyRangesAsUnknown) {
   struct EndlessStore : FakeStore {
     void Transact(std::span<const Operation> /*steps*/, TransactionCallback done) override {

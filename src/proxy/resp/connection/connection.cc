@@ -50,6 +50,8 @@ constexpr Duration kStopSilenceMax = 5s;
 constexpr Duration kStopReadPatience = 5s;
 // And for a DELRANGE to reach its last range. That leaves time for one write.
 constexpr Duration kStopErasePatience = 10s;
+// And for writes. That leaves time to send UNKNOWN before the node ends.
+constexpr Duration kStopWritePatience = 14s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
 constexpr std::string_view kTooManyReads = "BUSY too many reads are waiting on this node";
@@ -460,6 +462,7 @@ void Connection::ReviewStop() {
   if (waited >= 2 * kStopPatience) pipeline_.RefuseUnsent();
   if (waited >= kStopReadPatience) pipeline_.GiveUpReads();
   if (waited >= kStopErasePatience) pipeline_.CutErasesShort();
+  if (waited >= kStopWritePatience) pipeline_.GiveUpWrites();
   if (session_.quitting || !(in_gap || IsCutOff())) return;
   session_.quitting = true;
   next_.reset();

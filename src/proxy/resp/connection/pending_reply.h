@@ -79,7 +79,7 @@ struct alignas(64) PendingReply {
   bool sent_early : 1 = false;  // A lookup that is in flight beside its predecessor's.
   bool must_wait : 1 = false;   // Its early answer could not be used.
   bool in_flight : 1 = false;   // It counts as its lane's load, and not as its connection's memory.
-  bool given_up : 1 = false;    // A read that has had BUSY, although the store still has it.
+  bool given_up : 1 = false;    // It has had BUSY or UNKNOWN, although the store still has it.
 
   Number number = 0;
   Instant sent;

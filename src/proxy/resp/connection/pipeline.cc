@@ -45,6 +45,7 @@ constexpr size_t kPrefetchSizeMax = 512;
 constexpr uint64_t kFeedWaitMs = 1000;
 
 constexpr std::string_view kStopping = "BUSY the node is stopping";
+constexpr std::string_view kStoppingInDoubt = "UNKNOWN the node is stopping";
 constexpr std::string_view kUnguarded = "BUSY a WATCH before this transaction was refused";
 
 struct CommandWaits : Histogram {
@@ -96,6 +97,12 @@ bool WantsOnlySize(const PendingReply& read) {
   return read.kind == Kind::kGet &&
          (read.simple ? read.shape == Part::Shape::kLength
                       : read.request->plan.steps.front().report == Operation::Report::kSize);
+}
+
+// Of one that was sent as a write or a transaction, as a WATCH is too.
+bool MayTakeEffect(const PendingReply& sent) {
+  if (sent.simple || sent.is_scan()) return sent.is_write();
+  return std::ranges::any_of(sent.request->plan.steps, wire::Writes);
 }
 
 bool WantsLessThanValues(const Plan& plan) {
@@ -264,6 +271,18 @@ void Pipeline::GiveUpReads() {
     pending_reply.given_up = true;
     ++given_up_count_;
     Refuse(pending_reply, kStopping);
+  });
+  if (given_up_count_ > count_before) Advance();
+}
+
+void Pipeline::GiveUpWrites() {
+  const size_t count_before = given_up_count_;
+  window_.ForEach([this](PendingReply& pending_reply) {
+    if (pending_reply.state != State::kSent || !pending_reply.is_write()) return;
+    pending_reply.given_up = pending_reply.failed = true;
+    ++given_up_count_;
+    pending_reply.writer().Error(MayTakeEffect(pending_reply) ? kStoppingInDoubt : kStopping);
+    Finish(pending_reply, pending_reply.reply.size());
   });
   if (given_up_count_ > count_before) Advance();
 }
@@ -438,9 +457,8 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
       if (pending_reply.watches && status.ok())
         sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
       if (pending_reply.watches && status.code == Status::Code::kDenied) sent.watches->Doom();
-      if (status.code == Status::Code::kUnknown && std::ranges::none_of(sent.steps, wire::Writes)) {
+      if (status.code == Status::Code::kUnknown && !MayTakeEffect(pending_reply))
         status.code = Status::Code::kBusy;
-      }
     }
     OnOutcomes(pending_reply, status, outcomes);
   });

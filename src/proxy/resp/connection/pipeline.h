@@ -89,6 +89,8 @@ class Pipeline {
   }
   // So do the reads that the store has now, which may take longer than any write.
   void GiveUpReads();
+  // And the writes that it has get UNKNOWN. Requires RefuseUnsent().
+  void GiveUpWrites();
   // From now on, a DELRANGE begins no further range.
   void CutErasesShort() { cuts_erases_ = true; }
   // A FEED READ soon ends its wait for a change, since the client may be gone.
