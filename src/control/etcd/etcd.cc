@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/check.h"
+#include "common/base/clock.h"
 #include "common/base/keys.h"
 #include "control/etcd/etcd_trouble.h"
 #include "control/etcd/http_client.h"
@@ -24,6 +25,11 @@ constexpr int64_t kDefaultQuota = 2 * kGiB;
 constexpr size_t kPageKeyCount = 4096;
 constexpr size_t kSmallPageKeyCount = 64;
 constexpr size_t kWatchLineSizeMax = 64 * kMiB;
+// A member that twice in a row takes so long to read a key is compared with the others.
+constexpr Duration kSlowDelay = 10ms;
+// So that comparisons take little of the caller's time, even if all members are slow or silent.
+constexpr int kPausePerComparisonTime = 10;
+constexpr Duration kComparisonPauseMin = 1s;
 // Makes a member without a leader fail at once, where it would otherwise block for seconds.
 constexpr const char* kLeaderHeader = "Grpc-Metadata-hasleader";
 constexpr const char* kRangePath = "/v3/kv/range";
@@ -178,6 +184,29 @@ absl::Status Etcd::Adopt(const std::string& id) {
   return absl::OkStatus();
 }
 
+void Etcd::PassOverIfSlow(Duration delay) {
+  const Duration usual = std::min(delay, std::exchange(last_delay_, delay));
+  const Instant began = Now();
+  if (usual < kSlowDelay || began < next_comparison_) return;
+  for (size_t step = 1; step < clients_.size(); ++step) {
+    const size_t index = (current_ + step) % clients_.size();
+    const auto serves = [&](Duration timeout) {
+      std::string id;
+      return !ReadClusterId(*clients_[index], timeout, id) && id == cluster_->get();
+    };
+    // The first call may have to connect, so only the second is timed.
+    if (!serves(usual)) continue;
+    const Instant asked = Now();
+    if (!serves(usual) || Now() - asked > usual / 2) continue;
+    current_ = index;
+    last_delay_ = {};
+    quota_bytes_ = 0;
+    break;
+  }
+  next_comparison_ =
+      Now() + std::max(kComparisonPauseMin, kPausePerComparisonTime * (Now() - began));
+}
+
 absl::Status Etcd::Post(const char* path, const json& request,
                         absl::FunctionRef<void(const json&)> read, Duration timeout) {
   const auto take = [&](const json& reply) {
@@ -196,17 +225,20 @@ absl::Status Etcd::Post(const char* path, const json& request,
     HttpClient& client = *clients_[current_];
     std::string id;
     std::optional<Failure> failure;
+    const Instant began = Now();
     // A renewal is in a hurry, and another etcd merely does not know the lease.
     if (path != std::string_view(kRenewalPath)) {
       failure = ReadClusterId(client, timeout, id);
       if (!failure && id.empty() && std::ranges::any_of(clients_, is_another_with_the_cluster))
         failure = {EtcdTrouble::kOther, "it lacks the cluster that another endpoint holds"};
     }
+    const Duration delay = Now() - began;
     if (!id.empty() && cluster_->get().empty()) WEIR_TRY(Adopt(id));
     if (!id.empty() && id != cluster_->get()) {
       failure = {EtcdTrouble::kOther, "it holds another cluster, " + Printable(id)};
     }
     if (!failure) failure = Exchange(client, PostRequest(path, request), timeout, take);
+    if (!failure && !id.empty()) PassOverIfSlow(delay);
     if (!failure) return absl::OkStatus();
     if (failure->verdict != absl::StatusCode::kOk) return {failure->verdict, failure->why};
     trouble = std::max(trouble, failure->trouble);

@@ -22,7 +22,7 @@ class HttpClient;
 //
 // A call tries each endpoint once, starting with the last that worked, and fails as EtcdError()
 // describes if none serves it. A write may have happened although it failed, or happen twice: make
-// it safe to repeat.
+// it safe to repeat. A member that is slow is left for one that is much quicker.
 //
 // An address may have passed to another etcd. So a member that holds another Weir cluster than was
 // first found counts as failed, and if members differ at first, all calls fail.
@@ -105,12 +105,16 @@ class Etcd {
                     Duration timeout = kAnswerTimeout);
   // Takes the id that the current member holds for the one to keep to, unless another differs.
   absl::Status Adopt(const std::string& id);
+  // The current member has just taken so long to tell its id. May choose another for later calls.
+  void PassOverIfSlow(Duration delay);
   absl::StatusOr<Listing> Range(const nlohmann::json& request);
 
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<HttpClient>> clients_;
   std::shared_ptr<io::ClusterId> cluster_;
   size_t current_ = 0;
+  Duration last_delay_{};
+  Instant next_comparison_;
   int64_t term_ = 0;
   // The quota is dear to ask for, and changes only when members restart.
   int64_t quota_bytes_ = 0;

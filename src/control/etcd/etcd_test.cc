@@ -56,6 +56,42 @@ TEST_F(EtcdTest, ListsInPagesThatAnOlderGatewayPassesAllAtOneRevision) {
   for (int i = 0; i < kCount; ++i) EXPECT_EQ(listing->entries[i].key, key(i));
 }
 
+struct SlowMemberTest : EtcdTest {
+  SlowMemberTest() { Put({kClusterKey, ToValue(ClusterRecord{.id = "ours"})}); }
+
+  std::atomic<int> slow_answer_count = 0;
+  const TestGateway slow{server, [this](httplib::Response& /*answer*/) {
+                           ++slow_answer_count;
+                           std::this_thread::sleep_for(300ms);
+                         }};
+  EtcdEndpoints endpoints = slow.endpoints();
+};
+
+TEST_F(SlowMemberTest, IsPassedOverForAQuickOne) {
+  endpoints.urls.push_back(server.url());
+  Etcd client(endpoints);
+  bool passed_over = false;
+  for (int count = 0; count < 30 && !passed_over; ++count) {
+    const int before = slow_answer_count;
+    ASSERT_TRUE(client.Get("key").ok());
+    passed_over = slow_answer_count == before;
+  }
+  EXPECT_TRUE(passed_over);
+}
+
+TEST_F(SlowMemberTest, IsKeptIfTheOthersAreDownOrHoldAnotherCluster) {
+  TestEtcd stranger;
+  const Etcd::Entry record{kClusterKey, ToValue(ClusterRecord{.id = "theirs"})};
+  ASSERT_TRUE(*Etcd(stranger.endpoints()).Commit({}, {&record, 1}));
+  TestEtcd dead;
+  dead.Kill();
+  endpoints.urls.insert(endpoints.urls.end(), {stranger.url(), dead.url()});
+  endpoints.cluster->Adopt("ours");
+  Etcd client(endpoints);
+  for (int count = 0; count < 3; ++count)
+    EXPECT_THAT(*client.Get(kClusterKey)->value, HasSubstr("ours"));
+}
+
 TEST_F(EtcdTest, AMemberThatHoldsAnotherClusterIsNeverUsed) {
   Put({kClusterKey, ToValue(ClusterRecord{.id = "ours"})});
   TestEtcd stranger;
