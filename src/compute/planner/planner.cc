@@ -300,9 +300,13 @@ void Planner::ReturnRanges(Look& look) {
 }
 
 // With neither, a move or a split cannot commit, and closes the range for reads too. The two may
-// have failed together, so etcd must have answered since the copy went.
+// have failed together, so etcd must have answered since the copy went. And each copy that is left
+// writes its own mark, so it must be in touch with etcd too.
 bool Planner::HasThirdCopyOrEtcd(const Look& look, const RangeView& view) const {
-  return !LacksCopy(view) || look.etcd_heard_at >= paces_.at(view.id()).lacks_copy_since;
+  if (!LacksCopy(view)) return true;
+  const auto in_touch = [&](const std::string& node) { return look.state.leases.contains(node); };
+  return look.etcd_heard_at >= paces_.at(view.id()).lacks_copy_since &&
+         (view.served == nullptr || std::ranges::all_of(view.served->caught_up, in_touch));
 }
 
 // Without a quorum, a take-over would not finish.

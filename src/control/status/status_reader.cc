@@ -29,6 +29,13 @@ std::optional<Rates> RatesBetween(const wire::LaneTotals& before, const wire::La
   return fell ? std::nullopt : std::optional(rates);
 }
 
+// Each of its copies must then have etcd note every write.
+bool NeedsMarks(const RangeStatus& range) {
+  const size_t member_count = range.route.range.replicas.size();
+  return range.serving &&
+         range.caught_up.size() < std::max<size_t>(member_count, wire::kReplicaCount);
+}
+
 void AddOwedFeedLogs(Console& console, ClusterStatus& status) {
   std::optional<FeedLogs> logs;
   for (NodeStatus& node : status.nodes) {
@@ -99,6 +106,16 @@ void StatusReader::AddNodesWithoutEtcd(ClusterStatus& status) {
       {fmt::format("not in touch with etcd, and so unable to plan or to restart: {}",
                    fmt::join(names, ", ")),
        "if this lasts, their logs say why; check their --etcd-cert-file and the network"});
+  for (const std::string& name : names) {
+    const auto needs_its_marks = [&](const RangeStatus& range) {
+      return NeedsMarks(range) && std::ranges::count(range.caught_up, name) > 0;
+    };
+    if (std::ranges::none_of(status.ranges, needs_its_marks)) continue;
+    status.problems.insert(
+        status.problems.begin(),
+        {name + " is not in touch with etcd, so its ranges that lack a copy take no writes and get no new copy",
+         "check its --etcd-cert-file and its way to etcd; waiting does not mend it, and do not restart it"});
+  }
 }
 
 void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {
@@ -115,11 +132,8 @@ void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {
     remedy = Command("local up", local_dir_);
   }
   std::string cause = CauseOf(etcd);
-  const auto needs_marks = [](const RangeStatus& range) {
-    return range.serving && range.caught_up.size() < wire::kReplicaCount;
-  };
   if (TroubleOf(etcd) != EtcdTrouble::kNearlyFull &&
-      std::ranges::any_of(status.ranges, needs_marks)) {
+      std::ranges::any_of(status.ranges, NeedsMarks)) {
     cause += "; without it, ranges that lack a copy take no writes";
   }
   problems.insert(place, {std::move(cause), remedy.empty() ? "start etcd" : remedy});
