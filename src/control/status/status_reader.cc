@@ -111,10 +111,11 @@ void StatusReader::AddNodesWithoutEtcd(ClusterStatus& status) {
       return NeedsMarks(range) && std::ranges::count(range.caught_up, name) > 0;
     };
     if (std::ranges::none_of(status.ranges, needs_its_marks)) continue;
-    status.problems.insert(
-        status.problems.begin(),
-        {name + " is not in touch with etcd, so its ranges that lack a copy take no writes and get no new copy",
-         "check its --etcd-cert-file and its way to etcd; waiting does not mend it, and do not restart it"});
+    status.problems.insert(status.problems.begin(),
+                           {name + " is not in touch with etcd, so its ranges that lack a copy "
+                                   "take no writes and get no new copy",
+                            "check its --etcd-cert-file and its way to etcd; waiting does not mend "
+                            "it, and do not restart it"});
   }
 }
 

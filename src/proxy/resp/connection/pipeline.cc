@@ -449,19 +449,20 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
     return advance_.Schedule();
   }
   if (plan.watches) plan.watches->FillInIds(plan.steps);
-  store_.Transact(plan.steps, [this, &pending_reply](Status status,
-                                                     std::span<const Outcome> outcomes) {
-    if (!pending_reply.simple || !pending_reply.is_write()) {
-      pending_reply.request->OnEnded(status.code);
-      const Plan& sent = pending_reply.request->plan;
-      if (pending_reply.watches && status.ok())
-        sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
-      if (pending_reply.watches && status.code == Status::Code::kDenied) sent.watches->Doom();
-      if (status.code == Status::Code::kUnknown && !MayTakeEffect(pending_reply))
-        status.code = Status::Code::kBusy;
-    }
-    OnOutcomes(pending_reply, status, outcomes);
-  });
+  store_.Transact(plan.steps,
+                  [this, &pending_reply](Status status, std::span<const Outcome> outcomes) {
+                    if (!pending_reply.simple || !pending_reply.is_write()) {
+                      pending_reply.request->OnEnded(status.code);
+                      const Plan& sent = pending_reply.request->plan;
+                      if (pending_reply.watches && status.ok())
+                        sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
+                      if (pending_reply.watches && status.code == Status::Code::kDenied)
+                        sent.watches->Doom();
+                      if (status.code == Status::Code::kUnknown && !MayTakeEffect(pending_reply))
+                        status.code = Status::Code::kBusy;
+                    }
+                    OnOutcomes(pending_reply, status, outcomes);
+                  });
 }
 
 // The owner then takes of each value only what its step wants.
