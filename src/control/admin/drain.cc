@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "control/admin/console.h"
 #include "control/admin/feed_handover.h"
+#include "control/recovery/reopening.h"
 #include "control/view/placement.h"
 
 namespace weir::control {
@@ -58,17 +59,26 @@ absl::Status CheckRoom(const Access& access, const Console& console, const std::
 
 // What a node still owns or holds, or is about to.
 Progress Remains(const Console& console, const std::string& node) {
+  std::set<RangeId> ranges;
+  // The cluster view leaves out obsolete ranges, whose copies may be the last of some keys.
+  if (const wire::Inventory::Reply* inventory = console.survey().FindInventory(node)) {
+    const std::vector<Bounds> gaps = Gaps(console.cluster_view());
+    for (const wire::ReplicaSummary& copy : inventory->replicas) {
+      const auto holds = [&](const Bounds& gap) { return HoldsSomeOf(copy, gap); };
+      if (copy.failure.empty() || std::ranges::any_of(gaps, holds))
+        ranges.insert(copy.route.range.id);
+    }
+  }
   Progress left;
   for (const RangeView& view : console.cluster_view().ranges) {
     const std::string learner = view.served != nullptr ? view.served->learner : "";
-    const auto copy = view.replicas.find(node);
     if (view.route.owner.node == node || std::ranges::count(view.takers, node, &LaneId::node) > 0 ||
-        view.HasMember(node) || learner == node ||
-        (copy != view.replicas.end() && copy->second->failure.empty())) {
-      ++left.ranges;
+        view.HasMember(node) || learner == node || ranges.contains(view.id())) {
+      ranges.insert(view.id());
       left.copying = left.copying || !learner.empty();
     }
   }
+  left.ranges = ranges.size();
   return left;
 }
 

@@ -92,6 +92,19 @@ absl::Status MarkLost(Console& console, const std::string& node) {
   return absl::OkStatus();
 }
 
+// A gap also shows for a moment while a range splits.
+absl::StatusOr<std::optional<Bounds>> FindLastingGap(Console& console) {
+  const std::vector<Bounds> gaps = Gaps(console.cluster_view());
+  const std::optional<ClusterRecord>& record = console.state().record;
+  if (gaps.empty() || !record || !record->formed) return std::nullopt;
+  console.Pause(kGapPatience);
+  WEIR_TRY(console.Refresh());
+  for (const Bounds& gap : Gaps(console.cluster_view())) {
+    if (Has(gaps, gap)) return gap;
+  }
+  return std::nullopt;
+}
+
 // The ranges that still count on a lost node.
 struct Dependents {
   Dependents(const Console& console, const std::string& node) {
@@ -128,7 +141,12 @@ struct Dependents {
 };
 
 void TellWhatIsLeft(const Access& access, const std::string& node, const Dependents& left,
-                    Tell tell) {
+                    const std::optional<Bounds>& gap, Tell tell) {
+  if (gap) {
+    tell(fmt::format(
+        "No range has the keys {}, and {} may hold their last copy. Keep its disks, and see: {}",
+        Describe(*gap), node, Command("status", access.local_dir)));
+  }
   if (left.homeless > 0) {
     tell(
         fmt::format("No memory node has room to replace it in {}, left with two copies. "
@@ -148,7 +166,7 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("Its ranges reopen once all but one of {} are back or declared lost.",
                      fmt::join(left.awaited, ", ")));
   }
-  if (left.homeless + left.closed + left.held_up == 0 && left.awaited.empty())
+  if (left.homeless + left.closed + left.held_up == 0 && left.awaited.empty() && !gap)
     tell(fmt::format("No range needs {} any more.", node));
 }
 
@@ -530,17 +548,10 @@ absl::Status ShutOutSilentNodes(const Recovery& recovery, Console& console) {
   }
 }
 
-// A gap also shows for a moment while a range splits.
 absl::Status CheckNoGapLasts(const Access& access, Console& console) {
-  const std::vector<Bounds> gaps = Gaps(console.cluster_view());
-  if (gaps.empty() || !console.state().record->formed) return absl::OkStatus();
-  console.Pause(kGapPatience);
-  WEIR_TRY(console.Refresh());
-  for (const Bounds& gap : Gaps(console.cluster_view())) {
-    if (Has(gaps, gap))
-      return UnknownKeys(Describe(gap), console.state(), console.survey(), access.local_dir);
-  }
-  return absl::OkStatus();
+  const absl::StatusOr<std::optional<Bounds>> gap = FindLastingGap(console);
+  if (!gap.ok() || !*gap) return gap.status();
+  return UnknownKeys(Describe(**gap), console.state(), console.survey(), access.local_dir);
 }
 
 // It waits a little, as the range below may just be changing hands.
@@ -631,7 +642,11 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
       if (!std::exchange(told, true)) tell("Waiting: " + std::string(heard.message()));
       return heard;
     }
-    TellWhatIsLeft(access, node, left, tell);
+    absl::StatusOr<std::optional<Bounds>> gap = std::nullopt;
+    if (kept_data) gap = FindLastingGap(console);
+    WEIR_TRY(gap.status());
+    if (!console.state().IsLost(node)) return RegisteredAgain(node);
+    TellWhatIsLeft(access, node, left, *gap, tell);
     return Progress{};
   }));
   return kept_data ? AwaitFeedRepair(access, console, tell) : absl::OkStatus();

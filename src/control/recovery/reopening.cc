@@ -399,6 +399,12 @@ std::vector<Bounds> Gaps(const ClusterView& cluster_view) {
   return gaps;
 }
 
+std::set<std::string> HoldersOf(const Bounds& keys, const Survey& survey) {
+  std::set<std::string> nodes;
+  for (const quorum::NodeCopy& copy : CopiesOf(keys, survey)) nodes.emplace(copy.node);
+  return nodes;
+}
+
 absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const Survey& survey,
                          const std::string& local_dir) {
   const Names silent = SilentMemoryNodes(state, survey);

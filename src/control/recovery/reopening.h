@@ -65,6 +65,9 @@ bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys);
 // The cluster view's, and the ranges that only takers speak of.
 std::vector<Bounds> Gaps(const ClusterView& cluster_view);
 
+// The memory nodes that answer with a copy of some of these keys, in whatever range.
+std::set<std::string> HoldersOf(const Bounds& keys, const Survey& survey);
+
 // The refusal for a gap that is not abandoned. `keys` says where it is.
 absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const Survey& survey,
                          const std::string& local_dir);

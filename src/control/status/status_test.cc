@@ -294,6 +294,13 @@ TEST_F(StatusTest, AGapIsNotHealthy) {
   EXPECT_THAT(Text(), HasSubstr("no node knows of a range"));
 }
 
+TEST_F(StatusTest, NamesTheNodesWhoseEarlierCopiesHaveTheKeysOfAGap) {
+  ranges.erase(std::next(ranges.begin()));
+  Survey survey = TakeSurvey();
+  survey.inventories.at("m1").reply->replicas.front().route.range.bounds.end = "";
+  EXPECT_THAT(FormatJson(Diagnose(state, survey, "/d")), HasSubstr("earlier range's copy on m1"));
+}
+
 // A sealed range above has a lane try for the missing one again and again.
 TEST_F(StatusTest, KeysThatOnlyATakerSpeaksOfAreGivenUpOnceTheirSplitIsApplied) {
   const Route upper = std::next(ranges.begin())->second.route;
