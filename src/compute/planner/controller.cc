@@ -87,6 +87,7 @@ void Controller::Learn(const ClusterState& news) {
     directory_.SetZone(name, member.zone);
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);
   }
+  if (!news.members.empty()) directory_.isolation().SetListed(mirror_.MemberNames());
   directory_.SetRoster(mirror_.Roster());
   // The news leave out deletions, and the whole state is dear to copy.
   if (draining_ || news.IsDraining(node_name_)) {

@@ -36,6 +36,13 @@ std::string Mirror::planner() {
   return state_.planner;
 }
 
+std::set<std::string> Mirror::MemberNames() {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> names;
+  for (const auto& [name, member] : state_.members) names.insert(name);
+  return names;
+}
+
 std::vector<RunningNode> Mirror::Roster() {
   const std::lock_guard lock(mutex_);
   std::vector<RunningNode> nodes;

@@ -33,6 +33,7 @@ class Mirror {
   // Empty until etcd has first answered.
   std::shared_ptr<const ClusterState> state();
   std::string planner();
+  std::set<std::string> MemberNames();
   std::vector<RunningNode> Roster();
 
   // Says that etcd had reached this revision a while ago. If the copy has not, and has stood still

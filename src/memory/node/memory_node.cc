@@ -199,7 +199,7 @@ class MemoryNode final : public Node {
                      [this] { return HeldRanges(); });
     folder_watch_.emplace(folders_, *service_);
     lease_monitor_.emplace(lease_loop_, service_->replica_sets(),
-                           [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
+                           [this](auto only, auto visit) { service_->VisitReplicas(only, visit); }, [this] { return folders_.level(); });
     return absl::OkStatus();
   }
 

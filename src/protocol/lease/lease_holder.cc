@@ -207,10 +207,13 @@ void LeaseHolder::DoBackgroundTasks() {
   }
 }
 
+// A node that etcd has forgotten cannot be declared lost, so it counts only while a set names it.
 void LeaseHolder::CountEchoes() {
   std::vector<Instant> times;
   for (const auto& [node, link] : links_) {
-    if (!directory_.IsLost(node)) times.push_back(link.echoed_at);
+    const bool is_gone = directory_.IsLost(node) ||
+                         (directory_.isolation().IsForgotten(node) && !roll_call_.HoldsReplicas(node));
+    if (!is_gone) times.push_back(link.echoed_at);
   }
   directory_.isolation().HearMemoryNodes(std::move(times));
 }

@@ -6,6 +6,7 @@
 
 #include "common/base/counter.h"
 #include "common/base/hash.h"
+#include "common/base/level.h"
 
 namespace weir::lease {
 namespace {
@@ -18,6 +19,13 @@ constexpr Duration kTimeoutMin = 1ms;
 constexpr size_t kUnsentMax = 4 * kMiB;
 // One of them may have failed too.
 constexpr size_t kAlarmRelayCount = 2;
+
+// A Hello does not name the highest level that its node knows, but the wire version bounds it.
+uint32_t LevelMaxOf(uint16_t wire_version) {
+  constexpr uint16_t kFirstWithLevel2 = 12;
+  static_assert(kKnownLevel == 2, "add the first wire version that has the new level");
+  return wire_version < kFirstWithLevel2 ? kFirstLevel : UINT32_MAX;
+}
 
 Counter lapses("weir_lease_lapses_total", "Times that a compute node's beat stopped");
 Counter alarms("weir_lease_alarms_total", "Times that a watched beat was overdue");
@@ -40,10 +48,11 @@ bool LeaseMonitor::Session::OnFrame(std::string_view frame) {
 }
 
 LeaseMonitor::LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets,
-                           VisitReplicas visit_replicas)
+                           VisitReplicas visit_replicas, Level level)
     : loop_(loop),
       replica_sets_(replica_sets),
       visit_replicas_(std::move(visit_replicas)),
+      level_(std::move(level)),
       survey_timer_(loop, [this] { Survey(); }) {}
 
 void LeaseMonitor::Accept(std::unique_ptr<io::Stream> stream) {
@@ -56,6 +65,7 @@ void LeaseMonitor::Accept(std::unique_ptr<io::Stream> stream) {
 void LeaseMonitor::Handle(Session& session, const wire::Hello& hello) {
   if (const auto old = leases_.find(hello.node); old != leases_.end()) Close(*old->second);
   session.node = hello.node;
+  session.level_max = LevelMaxOf(session.channel->stream().wire_version());
   session.failure_detector.emplace(loop_.now(),
                                    std::max<Duration>(hello.timeout_us * 1us, kTimeoutMin));
   leases_[hello.node] = &session;
@@ -209,13 +219,17 @@ void LeaseMonitor::Survey() {
   });
 }
 
+bool LeaseMonitor::CanServe(const Session& lease) const {
+  return !lease.failure_detector->lapsed() && lease.level_max >= level_();
+}
+
 // An owner that was deposed without noticing still claims the range, but with an old epoch. The
 // holder's claim may be old too, since it does not report each attempt of a take-over.
 bool LeaseMonitor::Covered(RangeId range, Epoch promised, const LaneId& holder) const {
   const auto covers = [&](const auto& entry) {
     const auto& [node, lease] = entry;
     const wire::Claim* claim = lease->claims.Find(range);
-    return claim != nullptr && !lease->failure_detector->lapsed() &&
+    return claim != nullptr && CanServe(*lease) &&
            (claim->epoch >= promised || node == holder.node);
   };
   const auto likeliest = leases_.find(holder.node);
@@ -239,7 +253,7 @@ Instant LeaseMonitor::FirstOffer(RangeId range, const Vacancy& vacancy,
 std::vector<LeaseMonitor::Session*> LeaseMonitor::Ranking(uint64_t seed) const {
   std::vector<Session*> ranking;
   for (const auto& [node, lease] : leases_) {
-    if (!lease->failure_detector->lapsed()) ranking.push_back(lease);
+    if (CanServe(*lease)) ranking.push_back(lease);
   }
   std::ranges::sort(ranking, {}, [seed](const Session* lease) {
     return std::pair(lease->last_beat.reluctant, Hash(lease->node, seed));

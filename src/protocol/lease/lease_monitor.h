@@ -25,7 +25,11 @@ class LeaseMonitor {
   // it is empty.
   using VisitReplicas = absl::AnyInvocable<void(std::optional<RangeId>, Visit)>;
 
-  LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas);
+  // That of the node's folders.
+  using Level = std::function<uint32_t()>;
+
+  LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas,
+               Level level);
 
   void Accept(std::unique_ptr<io::Stream> stream);
 
@@ -46,6 +50,7 @@ class LeaseMonitor {
     std::optional<rpc::Channel> channel;
     // From the Hello on.
     std::string node;
+    uint32_t level_max = 0;
     std::optional<FailureDetector> failure_detector;
     wire::Beat last_beat;
     Claims claims;
@@ -79,9 +84,11 @@ class LeaseMonitor {
   // A lease or a claim has changed, which calls for a survey within that time.
   void SurveyWithin(Duration delay);
   void Survey();
+  // Whether the node is alive, and of a release whose fences this one accepts.
+  bool CanServe(const Session& lease) const;
   bool Covered(RangeId range, Epoch promised, const LaneId& holder) const;
   Instant FirstOffer(RangeId range, const Vacancy& vacancy, const LaneId& holder) const;
-  // The live nodes, in an order that is the same on every memory node and differs for each seed.
+  // The nodes that can serve, in an order that is the same on every memory node and differs for each seed.
   std::vector<Session*> Ranking(uint64_t seed) const;
   void Offer(const Descriptor& range, Vacancy& vacancy);
 
@@ -90,6 +97,7 @@ class LeaseMonitor {
   const ReplicaSets& replica_sets_;
   std::map<uint64_t, Instant> freed_at_;  // By the version of those.
   VisitReplicas visit_replicas_;
+  Level level_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;
   std::map<std::string, Claims> departed_;  // Their connections closed.

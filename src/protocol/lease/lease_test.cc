@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/base/hash.h"
+#include "common/base/level.h"
 #include "common/rpc/test_loop.h"
 #include "protocol/lease/lease_holder.h"
 #include "protocol/lease/lease_monitor.h"
@@ -26,6 +27,19 @@ const std::vector<std::string> kMemories = {"m0", "m1", "m2"};  // They hold all
 Descriptor RangeNumber(RangeId id) {
   return {id, {fmt::format("{:04}", id), fmt::format("{:04}", id + 1)}, kMemories};
 }
+
+// From a node of release 0.3.
+struct OldStream final : io::Stream {
+  explicit OldStream(std::unique_ptr<io::Stream> stream) : inner(std::move(stream)) {}
+  void Start(Receiver& receiver) override { inner->Start(receiver); }
+  Buffer& Output() override { return inner->Output(); }
+  size_t unsent() const override { return inner->unsent(); }
+  void Pause(bool paused) override { inner->Pause(paused); }
+  bool ever_connected() const override { return inner->ever_connected(); }
+  uint16_t wire_version() const override { return 11; }
+
+  std::unique_ptr<io::Stream> inner;
+};
 
 class Leases : public testing::Test {
  protected:
@@ -57,6 +71,7 @@ class Leases : public testing::Test {
 
     Leases& test;
     std::string name;
+    bool is_old = false;  // On its next connections.
     Directory directory;
     std::optional<LeaseHolder> lease_holder;
     std::vector<RangeId> taken;
@@ -82,9 +97,11 @@ class Leases : public testing::Test {
                 visit({id}, promised_by_lacking_, {});
               }
             }
-          });
+          },
+          [this] { return level_; });
       for (const Compute& compute : computes_) {
         loop_.listeners[compute.name + memory] = [&](auto stream) {
+          if (compute.is_old) stream = std::make_unique<OldStream>(std::move(stream));
           lease_monitor.Accept(std::move(stream));
         };
       }
@@ -107,6 +124,12 @@ class Leases : public testing::Test {
     for (const std::string& memory : memories) loop_.stalled.insert(compute.name + memory);
   }
 
+  void MakeOld(Compute& compute) {
+    compute.is_old = true;
+    for (const std::string& memory : memories_) loop_.Break(compute.name + memory);
+    loop_.RunFor(2s);
+  }
+
   size_t TakenCount() const {
     size_t count = 0;
     for (const Compute& compute : computes_) count += compute.taken.size();
@@ -124,6 +147,7 @@ class Leases : public testing::Test {
   rpc::TestLoop loop_;
   std::vector<std::string> memories_ = kMemories;
   size_t survey_count_ = 0;
+  uint32_t level_ = kFirstLevel;
   std::map<RangeId, Route> fenced_;
   std::set<std::string> lacking_;  // Memory nodes that hold no range.
   Epoch promised_by_lacking_ = 0;
@@ -157,6 +181,40 @@ TEST_F(Leases, ASilentOwnersRangesAreSharedOutOnceAfterOneTimeout) {
 TEST_F(Leases, ClosedConnectionsNeedNoTimeout) {
   owner().lease_holder.reset();
   EXPECT_LT(TimeToTakeAll(), 1ms);
+}
+
+TEST_F(Leases, AnOldReleaseIsOfferedRangesBeforeTheUpgradeIsFinished) {
+  MakeOld(computes_[1]);
+  owner().lease_holder.reset();
+  EXPECT_LT(TimeToTakeAll(), 1ms);
+  EXPECT_THAT(computes_[1].taken, SizeIs(Ge(1)));
+}
+
+TEST_F(Leases, ANodeThatLacksTheLevelIsOfferedNothingAndCoversNothing) {
+  MakeOld(computes_[1]);
+  level_ = 2;
+  computes_[1].lease_holder->Claim({1, 0, 9});
+  loop_.RunFor(1s);
+  owner().lease_holder.reset();
+  EXPECT_LT(TimeToTakeAll(), 1ms);
+  EXPECT_THAT(computes_[1].taken, IsEmpty());
+}
+
+TEST_F(Leases, NodesThatEtcdHasForgottenCountForIsolationOnlyWhileTheyHoldReplicas) {
+  Isolation& isolation = owner().directory.isolation();
+  const auto is_isolated = [&] {
+    loop_.RunFor(2 * Isolation::kPatience);
+    return isolation.HoldsAt(loop_.now());
+  };
+  owner().directory.Learn(fenced_.at(1));
+  for (const char* node : {"gone0", "gone1", "gone2"}) owner().directory.AddMemoryNode(node);
+  isolation.HearEtcd(loop_.now());
+  isolation.SetListed({"m0", "m1", "m2", "gone0", "gone1", "gone2"});
+  EXPECT_TRUE(is_isolated());
+  isolation.SetListed({"m0"});
+  EXPECT_FALSE(is_isolated());
+  Stall(owner(), {"m1", "m2"});
+  EXPECT_TRUE(is_isolated());
 }
 
 TEST_F(Leases, AnOwnerMayFailTogetherWithASuccessorAndAReplica) {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
+#include <mutex>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "common/base/types.h"
@@ -25,7 +28,17 @@ class Isolation {
     return until == Instant::max() ? Instant() : until - kPatience;
   }
 
-  // One for each memory node that is not declared lost.
+  // The nodes that etcd lists. Until this is first told, it has forgotten none.
+  void SetListed(std::set<std::string> nodes) {
+    const std::lock_guard lock(mutex_);
+    listed_ = std::move(nodes);
+  }
+  bool IsForgotten(const std::string& node) const {
+    const std::lock_guard lock(mutex_);
+    return listed_ && !listed_->contains(node);
+  }
+
+  // One for each memory node that counts.
   void HearMemoryNodes(std::vector<Instant> times) {
     std::ranges::sort(times, std::greater());
     nodes_until_ = times.empty() ? Instant::min() : times[times.size() / 2] + kPatience;
@@ -36,6 +49,8 @@ class Isolation {
  private:
   std::atomic<Instant> etcd_until_ = Instant::max();
   std::atomic<Instant> nodes_until_ = Instant::min();
+  mutable std::mutex mutex_;
+  std::optional<std::set<std::string>> listed_;
 };
 
 }  // namespace weir
