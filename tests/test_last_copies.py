@@ -8,21 +8,24 @@ from admin import starts
 from waiting import wait_until
 
 
-def holder_of_only_the_lower_range(cluster):
-    status = cluster.status()
-    if not status["complete"] or len(status["ranges"]) != 2:
-        return None
-    lower, upper = (set(entry["replicas"]) for entry in status["ranges"])
-    return next((node["name"] for node in status["nodes"]
-                 if node["name"] in lower - upper and node["ranges"] == 1), None)
+def split_over_six_nodes(cluster):
+    """Returns the nodes of the lower and of the upper range, once each node has one copy."""
+    def spread():
+        status = cluster.status()
+        counts = [node["ranges"] for node in status["nodes"] if node["role"] == "memory"]
+        sets = [entry["replicas"] for entry in status["ranges"]]
+        is_even = counts == [1] * 6 and len({name for names in sets for name in names}) == 6
+        return status["complete"] and is_even and sets
+
+    cluster.up(memory=6)
+    cluster.run("split", "m")
+    cluster.patient().set("z", "old")
+    return wait_until(spread, timeout=120)
 
 
 def reopen_only_the_lower_keys(cluster):
     """The range that had all keys is then obsolete. Returns its nodes, which alone have "z"."""
-    cluster.up(memory=6)
-    cluster.run("split", "m")
-    cluster.patient().set("z", "old")
-    stale = wait_until(lambda: holder_of_only_the_lower_range(cluster), timeout=120)
+    stale = split_over_six_nodes(cluster)[0][0]
     cluster.kill(stale, signal.SIGTERM)
     cluster.run("node", "lost", stale)
     cluster.patient().delete("z")

@@ -26,10 +26,13 @@ const char* WinnerOfMerge(const Lineage& own, const Lineage& other) {
 absl::Status RivalryError(const char* winner_of_merge) {
   return absl::FailedPreconditionError(fmt::format(
       "this node and the cluster have rival histories: each has been through a recovery that "
-      "the other knows nothing of. No data is changed. To keep the cluster's history, start this "
-      "node on empty folders. To keep this node's, stop all nodes, empty etcd, and start this "
-      "one first. To merge them, create the file {} in its data folder; of keys that both have "
-      "reopened, only {} version then stays",
+      "the other knows nothing of. No data is changed, and this node may hold the only copy of "
+      "some keys. If etcd was restored from a backup, or to keep or dump this node's history, stop "
+      "all nodes, empty etcd, and start this one first. To keep the cluster's, once that is "
+      "healthy, move this node's folders aside and start it on empty folders. To merge them, dump "
+      "both and create the file {} in its data folder; keys that only one has reopened then lose "
+      "the other's version, even if that is later, and of keys that both have reopened, only {} "
+      "version stays",
       kMergeFile, winner_of_merge));
 }
 

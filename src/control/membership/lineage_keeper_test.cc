@@ -46,6 +46,14 @@ TEST_F(LineageTest, ANodeJoinsItsAncestorsAndDescendantsButNoRival) {
   EXPECT_THAT(Join({kFirst}), HasSubstr("only the cluster's version"));
 }
 
+TEST_F(LineageTest, TheRefusalSaysWhatEachChoiceGivesUp) {
+  Store({kSecond});
+  const std::string refusal = Join({kFirst});
+  EXPECT_LT(refusal.find("If etcd was restored"), refusal.find("empty folders"));
+  EXPECT_THAT(refusal, HasSubstr("may hold the only copy of some keys"));
+  EXPECT_THAT(refusal, HasSubstr("keys that only one has reopened then lose the other's version"));
+}
+
 TEST_F(LineageTest, TheWordToMergeHoldsOnlyForTheStart) {
   Store({kFirst});
   Latch stopped;

@@ -488,15 +488,14 @@ class Doctor {
   void ExplainGap(const Bounds& gap) {
     const std::set<std::string> holders = HoldersOf(gap, survey_);
     const std::string cause =
-        holders.empty()
-            ? "no node knows of a range " + Describe(gap)
-            : fmt::format("no range has the keys {}, and a recovery would take them from an "
-                          "earlier range's copy on {}",
-                          Describe(gap), fmt::join(holders, " or "));
-    status_.problems.push_back({cause,
-                                Has(abandoned_, gap)
-                                    ? AbandonedRemedy()
-                                    : "start every memory node, and wait for the range below it"});
+        holders.empty() ? "no node knows of a range " + Describe(gap)
+                        : fmt::format(
+                              "no range has the keys {}, and a recovery would take them from an "
+                              "earlier range's copy on {}",
+                              Describe(gap), fmt::join(holders, " or "));
+    status_.problems.push_back(
+        {cause, Has(abandoned_, gap) ? AbandonedRemedy()
+                                     : "start every memory node, and wait for the range below it"});
   }
 
   std::string AbandonedRemedy() const {

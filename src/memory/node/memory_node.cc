@@ -198,8 +198,10 @@ class MemoryNode final : public Node {
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); });
     folder_watch_.emplace(folders_, *service_);
-    lease_monitor_.emplace(lease_loop_, service_->replica_sets(),
-                           [this](auto only, auto visit) { service_->VisitReplicas(only, visit); }, [this] { return folders_.level(); });
+    lease_monitor_.emplace(
+        lease_loop_, service_->replica_sets(),
+        [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
+        [this] { return folders_.level(); });
     return absl::OkStatus();
   }
 

@@ -211,8 +211,8 @@ void LeaseHolder::DoBackgroundTasks() {
 void LeaseHolder::CountEchoes() {
   std::vector<Instant> times;
   for (const auto& [node, link] : links_) {
-    const bool is_gone = directory_.IsLost(node) ||
-                         (directory_.isolation().IsForgotten(node) && !roll_call_.HoldsReplicas(node));
+    const bool is_gone = directory_.IsLost(node) || (directory_.isolation().IsForgotten(node) &&
+                                                     !roll_call_.HoldsReplicas(node));
     if (!is_gone) times.push_back(link.echoed_at);
   }
   directory_.isolation().HearMemoryNodes(std::move(times));

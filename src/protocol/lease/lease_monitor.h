@@ -88,7 +88,8 @@ class LeaseMonitor {
   bool CanServe(const Session& lease) const;
   bool Covered(RangeId range, Epoch promised, const LaneId& holder) const;
   Instant FirstOffer(RangeId range, const Vacancy& vacancy, const LaneId& holder) const;
-  // The nodes that can serve, in an order that is the same on every memory node and differs for each seed.
+  // The nodes that can serve, in an order that is the same on every memory node and differs for
+  // each seed.
   std::vector<Session*> Ranking(uint64_t seed) const;
   void Offer(const Descriptor& range, Vacancy& vacancy);
 

@@ -105,8 +105,10 @@ void MemoryNode::Start() {
   CheckDiskId();
   watch_();
   Loop* lease_loop = &process.AddLoop();
-  lease_monitor_.emplace(*lease_loop, service_->replica_sets(),
-                         [this](auto only, auto visit) { service_->VisitReplicas(only, visit); }, [this] { return level_; });
+  lease_monitor_.emplace(
+      *lease_loop, service_->replica_sets(),
+      [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
+      [this] { return level_; });
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
     if (endpoint.service == io::Service::kLease) {
       return {lease_loop, [this](auto stream) { lease_monitor_->Accept(std::move(stream)); }};
