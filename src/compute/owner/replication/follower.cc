@@ -77,9 +77,10 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   }
   const bool empty = fenced.standing == Standing::kEmpty;
   const Standing standing = Judge(fenced);
-  if (member() && empty && standing != Standing::kForgetful && log_.age() < kSplitGrace) {
+  if (member() && empty && standing != Standing::kForgetful && MayYetApplySplit()) {
     return AttachLater();
   }
+  empty_since_.reset();
   // What it cannot know by itself it must hear first, or it would tell another owner otherwise.
   if (empty ? standing == Standing::kForgetful && !fenced.forgotten : standing != fenced.standing) {
     return Attach(standing);
@@ -101,6 +102,13 @@ Standing Follower::Judge(const wire::Fence::Reply& fenced) const {
   spdlog::debug("range {:016x}: {} held {} and is back with {}", log_.range().id, peer_.name(),
                 once_held_, fenced.history.end.position);
   return Standing::kForgetful;
+}
+
+// One that has just returned keeps its own rows that way, which a comparison may need as a witness.
+bool Follower::MayYetApplySplit() {
+  if (!empty_since_) empty_since_ = lane_.loop.now();
+  return log_.age() < kSplitGrace ||
+         (lane_.loop.now() < *empty_since_ + kSplitGrace && log_.CanSpare(*this));
 }
 
 void Follower::Inherit(const wire::Fence::Reply& fenced, bool votes) {

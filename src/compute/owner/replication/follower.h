@@ -144,6 +144,7 @@ class Follower final : Peer::Subscriber {
   };
 
   void OnFenced(const rpc::Result<wire::Fence::Reply>& result);
+  bool MayYetApplySplit();
   wire::Standing Judge(const wire::Fence::Reply& fenced) const;
   void Begin(const wire::Fence::Reply& fenced, bool votes);
   void Sync();
@@ -171,6 +172,7 @@ class Follower final : Peer::Subscriber {
   Lifetime link_lifetime_;
   Position once_held_ = 0;  // Under any ticket.
   bool outranked_ = false;
+  std::optional<Instant> empty_since_;  // While it is given time to apply a split.
   // While it refuses to drop keys from before a split, and is not synced.
   std::optional<FreeingCheck> upper_keys_;
   Duration backoff_;
