@@ -1,12 +1,14 @@
-# A restored etcd makes compute nodes drop healthy memory nodes
-
-**Open.** No fix was tried, and no test shows it yet.
+# A restored etcd made compute nodes drop healthy memory nodes
 
 **Found by** an independent tester (a model), on the fixes to the core. etcd was restored from a backup taken after a recovery and before the silent nodes returned.
 Writes got `BUSY` for 0.1 to 2.6 s in 4 of 5 restores, against 0 of 4 with a later backup. Nothing was lost.
 
-**Cause,** from reading the code. A recovery empties the addresses of silent memory nodes, and the backup has those records.
-`Controller::Learn` takes them over, so compute nodes drop their connections until the nodes register again.
+**Cause.** A recovery empties the addresses of silent memory nodes, and the backup has those records.
+Compute nodes took them over, and dropped their connections until the nodes had registered again.
 
-**An idea and its risk.** Compute nodes could ignore a member record whose `start` is older than one that they have seen.
-But if the node is cut off from etcd before it registers again, a new recovery empties the address in that same old record. Ignoring that would let compute nodes call a node that was given up.
+**Fix.** A compute node ignores an empty address if it has seen a later start of that node, and no recovery since.
+The start alone would not do, as a new recovery may empty the address in that same old record. But each recovery first adds itself to the lineage.
+
+**What is left** (read). The pause still comes if the node returned without a restart, or if the backup has it as declared lost. Such a record cannot be told from a new one that must be obeyed.
+
+**Tests.** `withdrawals_test.cc`. With the fix, the tester's script saw no refusal in three restores.

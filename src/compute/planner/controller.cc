@@ -81,8 +81,11 @@ void Controller::Learn(const ClusterState& news) {
   // First, as they bar the copies that a recovery gave up, which the addresses lead to.
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
   directory_.Learn(news.recovery_orders);
+  withdrawals_.Learn(news);
   for (const auto& [name, member] : news.members) {
-    directory_.SetAddress(name, member.lost ? "" : member.address);
+    if (member.lost || !withdrawals_.IsOutdated(member)) {
+      directory_.SetAddress(name, member.lost ? "" : member.address);
+    }
     directory_.SetLost(name, member.lost);
     directory_.SetZone(name, member.zone);
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);

@@ -6,6 +6,7 @@
 #include "compute/planner/feed_keeper.h"
 #include "compute/planner/planner.h"
 #include "compute/planner/reach.h"
+#include "compute/planner/withdrawals.h"
 #include "control/etcd/mirror.h"
 #include "control/membership/cluster.h"
 #include "control/membership/membership.h"
@@ -48,7 +49,9 @@ class Controller {
   Directory& directory_;
   const std::shared_ptr<io::ClusterId> cluster_;
   const std::function<void(bool)> set_draining_;
-  bool draining_ = false;  // On the mirror's thread.
+  // On the mirror's thread.
+  bool draining_ = false;
+  Withdrawals withdrawals_;
 
   io::LoopThread thread_;
   // On the loop's thread.
