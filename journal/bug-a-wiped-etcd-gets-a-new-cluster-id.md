@@ -10,10 +10,15 @@
 **Fix.** It first watches the empty etcd for 6 s, in which any running or waiting node of the old cluster writes its id.
 `weir local up` knows when its cluster is new, and draws the id itself.
 
-**Still open.** If every old node is down or cut off for those 6 s, the new node sees just what it would see of a new cluster, and
-founds one. The old nodes are then refused with their data untouched, and the message gives the way back. Letting them replace a record
-that is not formed was rejected: a foreign disk could then capture a new cluster. Closing this takes an explicit step to found a cluster.
+If every old node was down for those 6 s, one new node still founded a cluster, and the old nodes were refused. Now a cluster that has not chosen its first range gives way to a memory node that starts with ranges.
+That node replaces the record and deletes the other keys at once. The new nodes stay out until they are started again.
 
-**Cost.** A cluster that is started by hand forms 6 s later.
+- Waiting with the founding until three new nodes are there was not built. `systemctl start` returns only once a node has joined, so a setup of one machine after the other would hang.
+- A first version had the new nodes stop by themselves. Its test failed, as each process's client of etcd stays with the first cluster that it finds: the old node locked itself out, and the new ones could not read what had happened.
+
+**Still open.** Three new memory nodes and a compute node see just what they would of a new cluster, and form one. The old nodes are then refused with their data untouched.
+Closing this takes an explicit step to found a cluster. A cluster of over 48 keys in etcd, which is about twenty nodes, does not give way either.
+
+**Cost.** A cluster that is started by hand forms 6 s later. A disk with another cluster's ranges can take the etcd of one that is being set up, as it always could by coming first.
 
 **Tests.** `tests/test_newcomers.py` and `src/control/membership/membership_test.cc`. `tests/test_open_folders.py` shows what is open.

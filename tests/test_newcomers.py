@@ -11,10 +11,10 @@ from released_folders import post
 
 
 @contextlib.contextmanager
-def newcomer(cluster, name):
+def newcomer(cluster, name, folder="newcomer"):
     """Yields its process, which may not have joined yet."""
     with open(cluster.dir / "logs/newcomer.log", "a") as log, subprocess.Popen(
-            [WEIR, "memory", "--name", name, "--data-dir", cluster.dir / "newcomer",
+            [WEIR, "memory", "--name", name, "--data-dir", cluster.dir / folder,
              "--etcd-endpoints", cluster.node("etcd-0")["address"], "--etcd-timeout", "60s",
              "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0", "--pool-size", "64MiB",
              "--lanes", "1"], stderr=log) as process:
@@ -61,6 +61,19 @@ def test_a_new_node_that_is_first_at_a_wiped_etcd_joins_the_running_cluster(clus
                 cluster.kill(name, signal.SIGCONT)
         wait_for_log(cluster, "newcomer", "serves at")
         assert before.encode() in (cluster.dir / "newcomer/node-identity").read_bytes()
+
+
+def test_a_stopped_cluster_returns_to_a_wiped_etcd_that_a_new_node_met_first(cluster):
+    cluster.patient().set("key", "value")
+    cluster.down()
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    cluster.start("etcd-0")
+    with newcomer(cluster, "memory-3"):
+        wait_for_log(cluster, "newcomer", "serves at")
+        cluster.start("memory-0")
+        cluster.up()
+        assert cluster.patient().get("key") == b"value"
+        assert "memory-3" not in {node["name"] for node in cluster.status()["nodes"]}
 
 
 def test_a_compute_node_under_a_new_name_leaves_no_ghost_at_its_address(cluster):

@@ -19,6 +19,7 @@ struct LineageTest : testing::Test {
     return {.etcd_endpoints = server.endpoints(),
             .member = {.name = "m", .role = Role::kMemory, .address = "m:1", .known_level = 2},
             .cluster_id = "id",
+            .founding_pause = 0s,
             .lineage = std::move(lineage)};
   }
   std::string Join(Lineage lineage) const {
@@ -65,6 +66,17 @@ TEST_F(LineageTest, TheWordToMergeHoldsOnlyForTheStart) {
   Store({kThird});
   EXPECT_TRUE(stopped.WaitFor(60s));
   EXPECT_EQ(Stored(), Lineage{kThird});
+}
+
+TEST_F(LineageTest, ARivalThatStartsLeavesAWipedEtcdToTheRunningNodes) {
+  Membership::Options options = Node({kFirst});
+  options.member = {.name = "n", .role = Role::kMemory, .address = "n:1", .known_level = 2};
+  const auto running = Membership::Join(options).value();
+  server.RestartEmpty();
+  options = Node({kSecond});
+  options.founding_pause = 1min;
+  EXPECT_THAT(Membership::Join(options).status().ToString(), HasSubstr("rival histories"));
+  EXPECT_EQ(Stored(), Lineage{kFirst});
 }
 
 TEST_F(LineageTest, ARunningNodeSavesANewRecoveryAndPutsItBackIntoEtcd) {

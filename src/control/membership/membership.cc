@@ -105,6 +105,8 @@ absl::Status Membership::Leave() {
 }
 
 absl::Status Membership::Register() {
+  if (lease_ == 0 && options_.holds_ranges) WEIR_TRY(DisplaceClusterWithoutRange());
+  if (lease_ == 0 && !options_.may_merge) WEIR_TRY(LetRunningNodesRestoreLineage());
   WEIR_TRY(Enrol());
   if (options_.member.role == Role::kMemory) {
     if (options_.cluster_id.empty()) WEIR_TRY(FoundUnlessAnotherDoes());
@@ -139,6 +141,58 @@ absl::Status Membership::FoundUnlessAnotherDoes() {
       WEIR_TRY(FoundCluster(etcd_, options_.ack_disk, options_.founding_level));
     }
     WEIR_TRY(Enrol());
+  }
+  return absl::OkStatus();
+}
+
+// In one transaction, or that cluster's nodes would find etcd empty and put it back as formed.
+absl::Status Membership::DisplaceClusterWithoutRange() {
+  // A client stays with the first cluster that it finds.
+  EtcdEndpoints endpoints = options_.etcd_endpoints;
+  endpoints.cluster = std::make_shared<io::ClusterId>();
+  Etcd etcd(endpoints);
+  const auto stored = etcd.Get(kClusterKey);
+  WEIR_TRY(stored.status());
+  ClusterState state;
+  WEIR_TRY(state.Apply(kClusterKey, stored->value, 0));
+  const std::optional<ClusterRecord>& other = state.record;
+  if (!other || other->id.empty() || other->id == options_.cluster_id || other->formed ||
+      other->first_range) {
+    return absl::OkStatus();
+  }
+  std::optional<ClusterRecord> own;
+  WEIR_TRY(Admit(own));
+  const auto listing = etcd.List(kKeyPrefix);
+  WEIR_TRY(listing.status());
+  if (listing->entries.size() > Etcd::kChangeCountMax) return absl::OkStatus();
+  std::vector<Etcd::Entry> changes = {{kClusterKey, ToValue(*own)}};
+  for (const Etcd::Entry& entry : listing->entries) {
+    if (entry.key != kClusterKey) changes.push_back({entry.key});
+  }
+  const auto replaced = etcd.Commit({&*stored, 1}, changes);
+  if (replaced.value_or(false)) {
+    spdlog::warn(
+        "etcd held cluster {}, which had no data yet, and now holds this node's. Start that "
+        "cluster's nodes again, its memory nodes on empty folders",
+        Printable(other->id));
+  }
+  return replaced.status();
+}
+
+absl::Status Membership::LetRunningNodesRestoreLineage() {
+  const Lineage& own = options_.lineage;
+  if (own.empty()) return absl::OkStatus();
+  for (std::optional<Instant> end; !end || Now() < *end; SleepOpenToSignals()) {
+    const absl::StatusOr<ClusterState> state = ReadState(etcd_, kClusterKey);
+    WEIR_TRY(state.status());
+    const ClusterRecord record = state->record.value_or(ClusterRecord());
+    const bool is_foreign = !record.id.empty() && record.id != options_.cluster_id;
+    if (is_foreign || AreRivals(own, record.lineage) || std::ranges::includes(record.lineage, own))
+      break;
+    if (end) continue;
+    end = Now() + options_.founding_pause;
+    spdlog::info("etcd has lost a recovery; waiting {} for any running nodes to call",
+                 FormatDuration(options_.founding_pause));
   }
   return absl::OkStatus();
 }

@@ -20,6 +20,9 @@ inline constexpr int kRenewalsPerLease = 3;
 //
 // A node that finds a later process under its name gives the name up for good.
 //
+// A cluster that has no range yet may have been founded beside a wiped etcd. So it gives way to a
+// node that starts with another cluster's ranges.
+//
 // A compute node's drain ends when it leaves or joins, and so never with a lease that is lost.
 class Membership {
  public:
@@ -30,10 +33,12 @@ class Membership {
     bool ack_disk = true;
     // The cluster whose data the node holds; empty if it holds none.
     std::string cluster_id;
+    bool holds_ranges = false;  // As it starts.
     // How long to keep trying while etcd is out of reach, or full and getting no emptier.
     Duration patience = 10s;
     // How long etcd must hold no cluster before a memory node founds one. It may have lost a
-    // cluster whose nodes still run, and they call within this time.
+    // cluster whose nodes still run, and they call within this time. A node that brings a recovery
+    // that etcd lacks waits as long, since it may be their rival.
     Duration founding_pause = 6s;
     uint32_t founding_level = kFirstLevel;
     // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
@@ -74,6 +79,8 @@ class Membership {
   absl::Status Register();
   absl::Status Enrol();
   absl::Status FoundUnlessAnotherDoes();
+  absl::Status DisplaceClusterWithoutRange();
+  absl::Status LetRunningNodesRestoreLineage();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
   absl::Status CheckLevel(uint32_t level) const;
   absl::Status RestoreLevel();

@@ -146,6 +146,34 @@ TEST_F(MembershipTest, ANewNodeLeavesAWipedEtcdToTheRunningOnes) {
   EXPECT_EQ(Membership::Join(options).value()->cluster_id(), running->cluster_id());
 }
 
+TEST_F(MembershipTest, AClusterWithoutARangeGivesWayToANodeThatHoldsOne) {
+  const auto founder = *Membership::Join(Node("m1"));
+  const auto compute = *Membership::Join(Node("c0"));
+  auto options = Node("m0");
+  options.cluster_id = "old";
+  options.holds_ranges = true;
+  ASSERT_TRUE(Membership::Join(options).ok());
+  EXPECT_TRUE(State().record->formed);
+  ASSERT_TRUE(Eventually([&] { return founder->revision() == 0 && compute->revision() == 0; }));
+  EXPECT_EQ(State().record->id, "old");
+  EXPECT_EQ(State().members.size(), 1);
+
+  options = Node("m2");
+  options.cluster_id = "third";
+  options.holds_ranges = true;
+  EXPECT_THAT(Refusal(options), HasSubstr("another cluster"));
+}
+
+TEST_F(MembershipTest, AClusterThatHasChosenItsFirstRangeDoesNotGiveWay) {
+  const Descriptor first{.id = 1, .replicas = {"m1", "m2", "m3"}};
+  const Etcd::Entry record{kClusterKey, ToValue(ClusterRecord{.id = "new", .first_range = first})};
+  ASSERT_TRUE(*etcd.Commit({}, {&record, 1}));
+  auto options = Node("m0");
+  options.cluster_id = "old";
+  options.holds_ranges = true;
+  EXPECT_THAT(Refusal(options), HasSubstr("another cluster"));
+}
+
 TEST_F(MembershipTest, AReplacedNodeDoesNotTakeItsNameBack) {
   std::atomic<bool> stopped = false;
   auto options = Node("c0");

@@ -13,6 +13,7 @@
 #include "memory/node/migration.h"
 #include "memory/node/reserve.h"
 #include "memory/node/stored_lineage.h"
+#include "memory/store/file/folder.h"
 
 namespace weir::node {
 namespace {
@@ -110,6 +111,8 @@ absl::Status Folders::Inspect(const Root& root, const char* name, OpenHalf& half
   found.used = std::ranges::any_of(*names, [](const std::string& file) {
     return std::ranges::count(kSuperblockFiles, file) == 0 && !IsOldLabel(file);
   });
+  half.has_checkpoints = std::ranges::any_of(
+      *names, [](const std::string& file) { return file.starts_with(store::kCheckpointPrefix); });
   found.may_be_from_0_1_0 = root.version != 0;
   found.has_superblock = block.ok() && block->version == Superblock::kVersion;
   if (absl::IsDataLoss(block.status())) {
