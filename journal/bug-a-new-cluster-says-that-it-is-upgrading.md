@@ -10,6 +10,7 @@
 
 **Cost.** A cluster that 0.4 has founded cannot go back to 0.3.
 
-**What is left.** A new log takes the level only at its owner's next review of its ranges. For up to a second the status says that the level "has yet to reach all data".
+**A second cause.** A new log took the level only at its owner's next review of its ranges. For up to a second its writes were at level 1, and the status said that the level "has yet to reach all data".
+An owner now logs the level as it begins to serve, and the test no longer waits.
 
 **Test.** `test_a_new_cluster_is_not_upgrading` in `tests/test_upgrades.py`.

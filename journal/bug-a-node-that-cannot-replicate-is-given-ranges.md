@@ -1,12 +1,21 @@
-# A node that cannot replicate is given ranges (open)
+# A node that cannot replicate is given ranges (partly open)
 
 An independent tester (a model), on the core, dropped packets of over 1,500 bytes between one compute node and the memory nodes. Up to 8 of 24 ranges took no write, the worst for 42 s. Dropping all packets cost 0.1 s.
 
 By the code and the logs, only the lease's small messages decide whether a node can serve. A lane without ranges records no stall, so the planner keeps giving them back. A take-over has no time limit once it has adopted the log.
 
-`test_a_node_that_cannot_replicate_gives_way` shows it, and is expected to fail. A first form of it with one range passed.
+## Fix
 
-## A failed attempt
+Before a move fences anybody, its lane sends each replica a call of 4 KiB, and goes on only if they answer. So the ranges that the standbys have taken stay away.
+With three compute nodes and 16 ranges, no write then failed from the fourth second on, in three runs of three. Without the fix all three had failures.
+A move costs 12 KiB more. `test_no_range_is_moved_to_a_node_that_cannot_replicate` shows the fix.
+
+## What is left
+
+A standby takes only so many stuck ranges, so a node that has most of them keeps some. `test_a_node_that_cannot_replicate_gives_all_its_ranges_up` shows that, and is expected to fail.
+A fail-over may still go to such a node, and so may a move if only its large replies are lost (both read).
+
+## An earlier attempt that failed
 
 Some beats of the lease and their echoes carried 9 KiB of ballast, as did each connection's first beat, so that such a path would count as cut.
 

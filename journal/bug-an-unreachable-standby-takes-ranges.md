@@ -20,3 +20,4 @@ The lease could not serve for this, as its thread beats on while a lane stalls. 
 
 `Standby.KeepsStillIfOnlyItIsCutOffFromTheOwner`, and `test_a_healthy_owner_serves_on_while_its_standby_is_cut_off`.
 `Standby.HidesAnOwnerThatReachesNothingButOneReplica` shows that one replica's word is not enough.
+Two of the limits have tests in `tests/test_open_standbys.py`, which are expected to fail: the owner that nobody reaches, and the slow summons. No fix for them was tried.

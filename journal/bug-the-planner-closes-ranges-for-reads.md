@@ -1,17 +1,32 @@
-# The planner closed ranges for reads while etcd and a copy were away
+# Moves, splits and stalls closed ranges for reads while etcd and a copy were away
 
 **Found by** an independent tester (a model), on the fixes to the core. etcd and one memory node died, and clients only read.
 The planner split the range that the reads made hot, and every `GET` then got `BUSY`. Just after a compute node had joined, its moves closed 8 of 24 ranges.
 
-**Cause.** A commit on two copies now needs etcd, but the planner still took a quorum as enough. A move fences the healthy owner, and neither it nor a split can then finish.
+**Cause.** A commit on two copies needs etcd. A take-over fenced the healthy owner, and only then found that its start record could not commit. A split likewise hid the upper keys first.
 
-**Fix.** A range that lacks a copy is moved or split only if the planner's latest lease renewal succeeded, and began after the copy was first missed. Joins needed three copies already.
+**A first fix** had the planner wait until etcd had answered since a copy went. It judged by old news, and still closed 2 of 24 ranges. Once all 24 closed.
+A developer (a model) got the same without the planner: a pause of 0.6 s of one compute node closed its 12 ranges, and one of the other closed the rest, in two runs of two. A busy machine makes such pauses.
 
-**Cost.** Such a range waits about a second for its first step. Without etcd it is not moved or split at all, even under `--ack memory`, where the step could finish.
+**Fix.** The lane that is about to fence or split first runs a `CommitCheck`: three replicas must answer, or a quorum must be able to leave marks. That covers the operator's moves and splits too.
+A fail-over does so only if a replica is out of touch, and goes by each node's last mark, so it seldom waits for etcd. While a check drags on, the lane sends clients to the old owner.
+The pauses then closed no range in three runs, and the moves none in six.
 
-**Still open.** The hot range now stays readable: 3.3 million `GET`s, none refused. But a fault just after a compute node has joined still closed 2 of 24 ranges, in four runs of four.
-One look's two moves failed, and no more followed. Probably they began before the planner could see the fault; that was not traced.
-In one of those runs, on a busier machine, all 24 were unreadable at the second check (18 without the fix). The cause is not known.
-The rule also misses the time until a renewal fails, and an etcd that renews leases but takes no writes. It does not hold back changes of copies, or an operator's moves and splits. No test shows these yet.
+A first version passed its scenarios and still closed all 24 ranges. An unsigned duration made a failed mark look recent. Only the run of real processes showed that.
 
-**Tests.** `MovesNoRangeThatLacksACopyUntilEtcdHasAnsweredSince` and `WithoutEtcdSplitsOnlyRangesThatHaveThreeCopies` in `src/compute/planner/planner_test.cc`.
+**Cost.** A move or split takes one more round trip, and a call to etcd if a copy is 3 ms late. So does a fail-over beside a memory node that is away, but for the call.
+
+## What is left
+
+- The second fault comes in the milliseconds between the check and the commit.
+- An owner stalls before the faults are noticed. That takes up to 2.5 s for etcd unless a write asks for a mark, and about half a second for a memory node that goes silent.
+- etcd answers reads, takes no writes, and the nodes' marks are up to date.
+- The taker or the replicas run 0.4.0. A join checks only by the planner's last look.
+
+## Why a new owner does not serve reads without marks
+
+This was reasoned, and not built. The adopted log may end with writes that the last owner acknowledged just before the third copy went, so a new owner must show them.
+But they may as well have come just after. They are then on two disks only, and would vanish unnoticed with those, after they had been read.
+A log without such an end is no safer. The third copy may hold a later write, which only the start record keeps out. If two disks went back, it would land after its sender's fence.
+
+**Tests.** `two_copies_without_etcd_test.cc`, of which four fail without the check, and one shows the first open case. `test_without_the_third_copy_and_etcd_an_owner_that_stalls_keeps_its_range`. The planner's own rule has two tests in `planner_test.cc`.

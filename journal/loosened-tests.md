@@ -62,7 +62,7 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 ### A stricter form that failed
 
 I added a split to `test_without_the_third_copy_and_etcd_writes_are_refused_and_reads_go_on`. Of 20 runs, 18 passed, one refused a `GET` for 60 s, and one was stuck when I stopped it.
-In both, the planner tried to move the range "to even out the lanes" a second after etcd and a memory node had died. Such a range gets no new owner, so a move that nothing called for seems to have ended its reads.
+In both, the planner tried to move the range "to even out the lanes" a second after etcd and a memory node had died. Such a range gets no new owner, so a move that nothing called for ended its reads. That is [mostly fixed](bug-the-planner-closes-ranges-for-reads.md).
 
 ## The last changes of 0.4.0
 

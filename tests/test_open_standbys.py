@@ -3,12 +3,11 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from conftest import managed_cluster
-from network import Network
+from network import CLIENTS, Network
 from open_bugs import open_bug, promise
-from test_partial_links import failures, failures_beside_a_cut_off_standby
+from test_partial_links import LEASE, failures, failures_beside_a_cut_off_standby
 from test_promises import in_own_process
 from test_zones import PREFIXES, split
-from waiting import wait_until
 
 
 def cut_a_standby_off(folder):
@@ -23,17 +22,33 @@ def test_a_healthy_owner_outlasts_a_cut_off_standby_at_the_default_lease(tmp_pat
 def lose_large_packets(folder):
     network = Network()
     with managed_cluster(folder / "cluster") as cluster:
-        cluster.up(compute=3, compute_lanes=1)
+        cluster.up(compute_lanes=1)
         split(cluster)
-        wait_until(lambda: sum(entry["owner"] == "compute-1"
-                               for entry in cluster.status()["ranges"]) >= 4)
+        for key in PREFIXES:
+            cluster.run("move", key.decode(), "compute-1")
         network.drop_large(cluster.node("compute-1"))
         with ThreadPoolExecutor(len(PREFIXES)) as pool:
             list(pool.map(lambda key: failures(cluster, key, 4), PREFIXES))
-            errors = sum(pool.map(lambda key: failures(cluster, key, 25), PREFIXES), [])
+            errors = sum(pool.map(lambda key: failures(cluster, key, 4), PREFIXES), [])
         promise(not errors, errors)
 
 
-@open_bug("a node whose lease works but whose log writes do not is given ranges", race=True)
-def test_a_node_that_cannot_replicate_gives_way(tmp_path):
+@open_bug("a node whose log writes are lost keeps the ranges that its standbys have no room for",
+          race=True)
+def test_a_node_that_cannot_replicate_gives_all_its_ranges_up(tmp_path):
     in_own_process(lose_large_packets, tmp_path)
+
+
+def cut_an_owner_off_from_its_callers(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute_lanes=1, **LEASE)
+        cluster.run("move", "key", "compute-1")
+        network.cut([cluster.node("compute-1")], [cluster.node("compute-0"), CLIENTS])
+        failures(cluster, "key", 5)
+        promise(not (errors := failures(cluster, "key", 1)), errors)
+
+
+@open_bug("a node that only the memory nodes and etcd hear from keeps its ranges", race=True)
+def test_an_owner_that_nobody_reaches_gives_way(tmp_path):
+    in_own_process(cut_an_owner_off_from_its_callers, tmp_path)

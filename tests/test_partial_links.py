@@ -39,3 +39,18 @@ def cut_a_standby_off(folder):
 
 def test_a_healthy_owner_serves_on_while_its_standby_is_cut_off(tmp_path):
     in_own_process(cut_a_standby_off, tmp_path)
+
+
+def move_to_a_node_that_loses_large_packets(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute_lanes=1, compute_args="--lease-timeout=60s")
+        cluster.run("move", "key", "compute-0")
+        network.drop_large(cluster.node("compute-1"))
+        refusal = cluster.run("move", "key", "compute-1", check=False)
+        assert "reaches neither three copies" in refusal.stderr
+        cluster.patient().set("key", bytes(2000))
+
+
+def test_no_range_is_moved_to_a_node_that_cannot_replicate(tmp_path):
+    in_own_process(move_to_a_node_that_loses_large_packets, tmp_path)

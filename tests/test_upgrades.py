@@ -103,4 +103,4 @@ def test_an_upgrade_is_not_called_finished_for_data_that_was_not_seen(new_cluste
 def test_a_new_cluster_is_not_upgrading(cluster):
     status = cluster.status()
     assert {node["known_level"] for node in status["nodes"]} == {status["level"]}
-    wait_until(lambda: "upgrade_step" not in cluster.status())
+    assert "upgrade_step" not in status

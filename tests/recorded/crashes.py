@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Callable, ContextManager
 
 from recorded.faults import Fault, Faults, single_node
+from recorded.recorder import PATIENCE_S
 from recorded.sockets import unread_bytes
 from recorded.workloads import Chain, Groups
 from waiting import wait_until
@@ -167,14 +168,16 @@ class Crashes(Faults):
         self._kill_at_once("etcd-0")
         with self._frozen(first):
             self._traffic.wait_for_service()
-        if self._ack == "memory":
-            self._kill_at_once(compute, memory)
-            self._traffic.wait_for_service()
-        else:
-            self._kill_at_once(compute)
-            self._traffic.wait_for_service()
+        if self._ack == "disk":
             self._kill_at_once(memory)
-            time.sleep(1)  # Two copies take no writes without etcd.
+            self._wait_for_some_reads()
+            self._cluster.start("etcd-0")
+            self._cluster.start(memory)
+            self._cluster.wait_healthy()
+            self._kill_at_once("etcd-0")
+        self._kill_at_once(compute, memory)
+        if self._ack == "memory":  # Otherwise two copies get no new owner without etcd.
+            self._traffic.wait_for_service()
         self._cluster.start("etcd-0")
         self._traffic.wait_for_service()
         for name in (compute, memory):
@@ -214,6 +217,12 @@ class Crashes(Faults):
     def kill_everything(self) -> None:
         self._kill_at_once(*self._names(""))
         self._cluster.up()
+
+    def _wait_for_some_reads(self) -> None:
+        """Not of all ranges, as one may have been changing hands at the fault."""
+        began = time.monotonic()
+        wait_until(lambda: sum(call.sent > began and call.outcome == "OK" and not call.writes
+                               for call in self._traffic.calls()) >= 20, PATIENCE_S)
 
     def _strike_with_successor(self, strike: Callable[..., ContextManager[None]]) -> None:
         """One of the two other compute nodes is first in line for the range, so try both."""

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <set>
 
 #include "common/base/counter.h"
@@ -171,7 +172,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (ServedRange* served_range = FindServed(target)) return unless_isolated(served_range);
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
-      if (!target.IsIn(claim.bounds())) continue;
+      if (!target.IsIn(claim.bounds()) || claim.holds_back()) continue;
       constexpr bool kIsWrite = std::same_as<Request, wire::Write>;
       if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr)
         return unless_isolated(starting);
@@ -506,7 +507,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     OnVacancy(range, epoch);
   }
 
-  void Handle(Requester to, const wire::Split& request) {
+  void Handle(Requester to, const wire::Split& request, bool can_commit = false) {
     if (RefuseIfLong(to, request.key)) return;
     const std::string_view key = GroupOf(request.key);
     ServedRange* parent = Locate(to, request, {key});
@@ -516,12 +517,25 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (!parent->log().quorum_keeps_up()) {
       return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
     }
+    if (!can_commit) return SplitIfAbleToCommit(to, key, request.reserved, parent->log().range());
     const wire::Take child{parent->Split(key, request.reserved), parent->log().epoch()};
     ClaimFor(child).AwaitSplit(to, parent->log().floor().Inherited(lane_.loop.now()));
     parent->log().AfterCommit([this, id = child.range.id](bool committed) {
       const auto claim = claims_.find(id);
       if (claim != claims_.end()) claim->second.Proceed(committed);
     });
+  }
+
+  void SplitIfAbleToCommit(Requester to, std::string_view key, bool reserved,
+                           const Descriptor& range) {
+    const auto place = split_checks_.emplace(split_checks_.end());
+    auto done = [this, to, place, reserved, key = std::string(key)](bool passed) {
+      split_checks_.erase(place);
+      if (passed) return Handle(to, wire::Split{key, reserved}, /*can_commit=*/true);
+      lane_.server.Fail(to, Code::kBusy,
+                        "the range cannot be split: " + std::string(CommitCheck::kObstacle));
+    };
+    place->emplace(lane_, range.replicas, CommitCheck::Step::kSplit, std::move(done));
   }
 
   void Handle(Requester to, const wire::Confirm& request) {
@@ -595,10 +609,13 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (auto& [id, claim] : claims_) claim.HeedRecovery();
     // Their replicas may have changed.
     for (const auto& [start, claim] : serving_) standbys_.Cover(claim->serving()->route());
-    const uint32_t level = std::min(lane_.directory.level(), lane_.options.known_level);
-    for (const auto& [start, claim] : serving_) claim->serving()->log().RaiseLevel(level);
+    for (const auto& [start, claim] : serving_) RaiseLevel(*claim);
     gauges_.Update(claims_);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
+  }
+
+  void RaiseLevel(Claim& claim) const {
+    claim.serving()->log().RaiseLevel(std::min(lane_.directory.level(), lane_.options.known_level));
   }
 
   void OnVacancy(const Descriptor& range, Epoch promised) override {
@@ -624,6 +641,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     }
     serving_.emplace(claim.bounds().start, &claim);
     ranks_.reset();
+    RaiseLevel(claim);
     for (const RangeId id : sealed_) claims_.at(id).OnOtherServing();
     move_feed_.Publish({claim.serving()->route()});
     standbys_.Cover(claim.serving()->route());
@@ -700,6 +718,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::vector<ServedRange*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
+  std::list<std::optional<CommitCheck>> split_checks_;
   LaneHolds lane_holds_{lane_, [this](RangeId id) {
                           const auto claim = claims_.find(id);
                           return claim == claims_.end() ? nullptr : claim->second.serving();

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kTick = 500ms;
 constexpr uint64_t kTicksPerMark = 4;
+constexpr Duration kRecentMarkAge = (kTicksPerMark + 1) * kTick;
 constexpr int kTakeAttemptsMax = 4;
 // Between the marks that owners ask for. Forty nodes then make 2,000 writes a second at most.
 constexpr Duration kSpacingPerNode = 500us;
@@ -104,6 +105,11 @@ void EtcdRecorder::MarkRun(OnMarked done) {
   MarkSoon([this, done = std::move(done)](bool /*left*/) mutable { done(run_marked_); });
 }
 
+void EtcdRecorder::CheckMarks(bool anew, OnMarked done) {
+  const bool is_recent = marked_at_.load() >= Now() - kRecentMarkAge;
+  is_recent && !anew ? done(true) : MarkSoon(std::move(done));
+}
+
 void EtcdRecorder::MarkSoon(OnMarked done) {
   const std::lock_guard lock(waiters_mutex_);
   waiters_.push_back(std::move(done));
@@ -159,9 +165,15 @@ absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   return WriteMark(token);
 }
 
-// It reads first, as etcd may have been wiped or restored since the last write.
 absl::Status EtcdRecorder::WriteMark(uint64_t token) {
   const std::lock_guard lock(etcd_mutex_);
+  absl::Status status = SwapMark(token);
+  marked_at_ = status.ok() ? Now() : Instant::min();
+  return status;
+}
+
+// It reads first, as etcd may have been wiped or restored since the last write.
+absl::Status EtcdRecorder::SwapMark(uint64_t token) {
   const uint64_t durable_end = journal_durable_end_();
   if (std::exchange(mark_.durable_end, durable_end) != durable_end) end_moved_ = true;
   std::vector<RangeId> held;

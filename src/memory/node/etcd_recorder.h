@@ -61,6 +61,9 @@ class EtcdRecorder {
   // The same for a mark that names this run. That is enough under --ack memory, where any disk from
   // within the run shows a crash, and so a loss.
   void MarkRun(OnMarked done);
+  bool run_marked() const { return run_marked_; }
+  // Says in the same way whether etcd takes marks. See wire::CheckMarks.
+  void CheckMarks(bool anew, OnMarked done);
 
   // Thread-safe. It may be empty or outdated, but is then right a moment later.
   std::string AddressOf(const std::string& node_name);
@@ -73,6 +76,7 @@ class EtcdRecorder {
   void ServeWaiters();
   void FitSpacing();
   absl::Status WriteMark(uint64_t token);
+  absl::Status SwapMark(uint64_t token);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const JournalMark& mark);
   void ReadAddresses();
 
@@ -95,6 +99,7 @@ class EtcdRecorder {
   // What etcd has taken.
   std::atomic<uint64_t> marked_end_ = 0;
   std::atomic<bool> run_marked_ = false;
+  std::atomic<Instant> marked_at_ = Instant::min();  // The lowest if the last mark failed.
 
   std::mutex waiters_mutex_;
   std::vector<OnMarked> waiters_;

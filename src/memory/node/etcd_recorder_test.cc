@@ -154,7 +154,10 @@ TEST_F(EtcdRecorderTest, AMarkIsConfirmedOnlyOnceEtcdHasIt) {
   *end = 100;
   EXPECT_FALSE(await(&EtcdRecorder::MarkJournal));
   EXPECT_TRUE(await(&EtcdRecorder::MarkRun));
+  const auto check = [](auto& recorder, auto done) { recorder.CheckMarks(false, std::move(done)); };
+  EXPECT_FALSE(await(check));
   proxy_.Set(Proxy::Writes::kPass);
+  EXPECT_TRUE(await(check));
   EXPECT_TRUE(await(&EtcdRecorder::MarkJournal));
   EXPECT_EQ(past().durable_end, 100);
 }

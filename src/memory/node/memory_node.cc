@@ -137,6 +137,7 @@ class MemoryNode final : public Node {
     WEIR_TRY(folders.status());
     folders_ = *std::move(folders);
     application.cluster_id = folders_.cluster_id();
+    application.holds_ranges = folders_.holds_ranges();
     application.lineage = folders_.lineage();
     application.may_merge = folders_.may_merge();
     application.stored_level = [this] { return folders_.level(); };
@@ -183,6 +184,11 @@ class MemoryNode final : public Node {
             [this](auto done) {
               options_.node.ack_disk ? recorder_->MarkJournal(std::move(done))
                                      : recorder_->MarkRun(std::move(done));
+            },
+        .check_marks =
+            [this](bool anew, auto done) {
+              const bool needs_none = !options_.node.ack_disk && recorder_->run_marked();
+              needs_none ? done(true) : recorder_->CheckMarks(anew, std::move(done));
             },
         .level = [this] { return folders_.level(); },
         .raise_level = [this](uint32_t level) { return folders_.RaiseLevel(level); },

@@ -131,7 +131,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup, wire::RaiseLevel>();
-  Offer<wire::Purge>();
+  Offer<wire::Purge, wire::CheckMarks>();
   OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison, wire::LeaveMark>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
     server_.Reply(to, steady_time_.Read());
@@ -343,11 +343,19 @@ void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica
 }
 
 void CallServer::Handle(ReplyTo to, const wire::LeaveMark& /*request*/, Replica& /*replica*/) {
-  node_.environment.leave_mark([this, to](bool left) {
+  node_.environment.leave_mark(ReplyingOnMark(to));
+}
+
+void CallServer::Handle(ReplyTo to, const wire::CheckMarks& request) {
+  node_.environment.check_marks(request.anew, ReplyingOnMark(to));
+}
+
+absl::AnyInvocable<void(bool)> CallServer::ReplyingOnMark(ReplyTo to) {
+  return [this, to](bool left) {
     loop_.Post([this, to, left] {
       left ? server_.Reply(to, rpc::Done{}) : server_.Fail(to, Code::kRetry, "etcd took no mark");
     });
-  });
+  };
 }
 
 std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoint& point,

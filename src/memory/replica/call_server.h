@@ -45,6 +45,7 @@ class CallServer {
   void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica, Rest... rest);
   template <class Reply>
   void ReplyOnceDurable(rpc::ReplyTo to, Reply reply);
+  absl::AnyInvocable<void(bool)> ReplyingOnMark(rpc::ReplyTo to);
 
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
@@ -52,6 +53,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Bury& request);
   void Handle(rpc::ReplyTo to, const wire::WriteOff& request);
   void Handle(rpc::ReplyTo to, const wire::Purge& request);
+  void Handle(rpc::ReplyTo to, const wire::CheckMarks& request);
   void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);

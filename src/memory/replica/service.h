@@ -82,6 +82,8 @@ struct Environment {
   // Has what is kept elsewhere unmask any disk that lacks something that the node has acknowledged
   // so far, and says on any thread whether it does. Thread-safe. It must not block.
   std::function<void(absl::AnyInvocable<void(bool)>)> leave_mark;
+  // Likewise says whether that would succeed now. See wire::CheckMarks.
+  std::function<void(bool anew, absl::AnyInvocable<void(bool)>)> check_marks;
   // The level that the disks are durably marked with, and a blocking way to raise it. Thread-safe.
   std::function<uint32_t()> level = [] { return kFirstLevel; };
   std::function<absl::Status(uint32_t)> raise_level;

@@ -26,6 +26,7 @@ enum class ReplicaCall : uint8_t {
   kBury = 12,
   kVerify = 13,
   kLeaveMark = 14,
+  kCheckMarks = 15,
   kReadLog = 40,
   kListLogFiles = 41,
   kCopyLogFile = 42,

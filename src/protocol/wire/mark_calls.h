@@ -16,6 +16,15 @@ struct LeaveMark {
   WEIR_FIELDS(ticket)
 };
 
+// Whether a LeaveMark would succeed. kRetry if not. It promises nothing.
+struct CheckMarks {
+  static constexpr ReplicaCall kType = ReplicaCall::kCheckMarks;
+  using Reply = rpc::Done;
+
+  bool anew = false;  // Otherwise it will do that etcd took the last mark, if that is recent.
+  WEIR_FIELDS(anew)
+};
+
 // Asks a lane how far its node has seen the range's log commit. Zeros if it never served the range.
 struct RecallCommit {
   static constexpr OwnerCall kType = OwnerCall::kRecallCommit;

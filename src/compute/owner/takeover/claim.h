@@ -60,6 +60,8 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // Runs `resume` once the claim serves or has ended, or answers kRetry if that takes too long.
   // A write is resumed as soon as StartingForWrites() would take it.
   void Park(rpc::ReplyTo to, size_t size, bool is_write, Task resume);
+  // Whether requests had better go to the last owner, which it has not fenced.
+  bool holds_back() const { return takeover_ && takeover_->holds_back(); }
   // Null unless writes may be logged behind a start record that has yet to commit.
   ServedRange* StartingForWrites();
 

@@ -73,8 +73,26 @@ Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
   } else if (HintedSuccessorRange(lane_.directory, {.range = take_.range})) {
     Attempt();  // Founded or not, it is over, and only an attempt has its copies freed.
   } else {
-    MayBeBeingFounded(lane_.directory, take_.range) ? CheckFounded() : Attempt();
+    MayBeBeingFounded(lane_.directory, take_.range) ? CheckFounded() : AttemptIfAbleToCommit();
   }
+}
+
+void Takeover::AttemptIfAbleToCommit() {
+  using enum CommitCheck::Step;
+  const auto in_touch = [this](const auto& node) { return lane_.lease_holder.InTouch({node}); };
+  const bool has_no_other_owner = take_.found || own_commit_ != log::Rank{};
+  if (has_no_other_owner || (!take_.optional && std::ranges::all_of(nodes_, in_touch))) {
+    return Attempt();
+  }
+  epoch_ = take_.epoch + 1;
+  std::string usual = std::exchange(obstacle_, CommitCheck::kObstacle);
+  commit_check_.emplace(lane_, nodes_, take_.optional ? kMove : kFailOver,
+                        [this, usual = std::move(usual)](bool passed) {
+                          if (!passed) return std::exchange(done_, nullptr)(std::nullopt);
+                          commit_check_.reset();
+                          obstacle_ = usual;
+                          Attempt();
+                        });
 }
 
 // A fence would break off the copying that the recovery waits for.

@@ -7,6 +7,7 @@
 
 #include "compute/owner/lane.h"
 #include "compute/owner/reads/floor.h"
+#include "compute/owner/takeover/commit_check.h"
 #include "compute/owner/takeover/last_owner.h"
 #include "compute/owner/takeover/search.h"
 #include "protocol/log/range_state.h"
@@ -42,6 +43,9 @@ struct Adoption {
 // until quorum::Decide() finds a log to adopt. It tries until it is destroyed, or until it yields
 // to a rival.
 //
+// The owner may still serve. So a move, or a fail-over beside a replica that is away, fences nobody
+// until a CommitCheck has passed.
+//
 // A second round trip then shows that no member of the basis has restarted, and so perhaps
 // forgotten its fence, before the last one had answered. The usual take-over needs none: see
 // quorum::NeedsRecheck(). All memory nodes are first searched for a later home of the keys, unless
@@ -72,10 +76,13 @@ class Takeover {
   // Whether most replicas lack what this lane saw commit, and another lane could not tell.
   bool sole_witness() const { return sole_witness_; }
   bool expired() const { return expired_; }
+  // Whether it has long left the range to its owner, as it could not commit.
+  bool holds_back() const { return commit_check_ && commit_check_->drags_on(); }
 
  private:
   using Names = quorum::Names;
 
+  void AttemptIfAbleToCommit();
   void CheckFounded();
   void CheckRecoveryOrder();
   bool HasLaterSource() const;
@@ -132,6 +139,7 @@ class Takeover {
   bool met_rival_ = false;
   bool looked_for_later_log_ = false;
   Names later_logs_on_;
+  std::optional<CommitCheck> commit_check_;
   std::optional<Search> search_;
   std::optional<LastOwner> last_owner_;
   bool asked_last_owner_ = false;

@@ -91,7 +91,7 @@ TEST_F(Scenario, AFencesTailHoldsNoSplit) {
     scene.Put("x", "old");
     for (const size_t index : {1, 2}) scene.CutOffFromCompute(index, 1s);
     splits ? scene.BeginCall(wire::Split{"m"}, code) : scene.BeginPut("x", "new");
-    scene.Pass(5ms);
+    scene.Pass(splits ? 400ms : 5ms);  // A split first waits for its replicas' answers.
     const wire::Fence::Reply reply =
         ReplicaOn(scene, 0).Fence({.range = scene.first.range.id, .epoch = 100, .take_over = true});
     ASSERT_LT(reply.applied, reply.history.end.position);

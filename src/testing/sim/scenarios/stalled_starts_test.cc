@@ -12,12 +12,10 @@ TEST_F(Scenario, ATakeOverDoesWithoutTheOnlyHolderOfItsLogIfThatFreezes) {
     std::optional<rpc::Code> split;
     Scene scene(3, /*ack_disk=*/true, /*compute_count=*/2);
     scene.Put("x", "kept");
-    for (const size_t index : {1, 2}) {
-      scene.CutOffFromCompute(index, 10s);
-      scene.CutOff(scene.memory(index), scene.memory(0), 1s);
-    }
+    for (const size_t index : {1, 2}) scene.CutOffFromCompute(index, 10s);
     scene.BeginCall(wire::Split{"m"}, split);
-    scene.Pass(5ms);
+    scene.Pass(400ms);  // It first waits for its replicas' answers.
+    for (const size_t index : {1, 2}) scene.CutOff(scene.memory(index), scene.memory(0), 1s);
     scene.compute().Kill();
 
     std::optional<std::string> adopted_end;

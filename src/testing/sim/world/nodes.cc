@@ -77,6 +77,8 @@ void MemoryNode::Start() {
       .journal_durable_end = mark_.journal_durable_end,
       .take_token = [this] { return TakeToken(); },
       .leave_mark = [this](auto done) { LeaveMark(std::move(done)); },
+      .check_marks = [this](bool anew,
+                            auto done) { anew ? LeaveMark(std::move(done)) : done(!etcd_away_); },
       .level = [this] { return level_; },
       .raise_level =
           [this](uint32_t level) {
