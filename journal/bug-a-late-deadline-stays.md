@@ -7,7 +7,7 @@
 **Cause.** Of two times, a time to live counts from the later, lest it come out short. The deadline is stored, so the error outlasted the doubt.
 
 **Fix.** The write gets `BUSY` if some replica's clock says that its life could be too long by over 2 s and over 1%. A write whose condition fails sets no deadline, and is answered as usual.
-A missing witness alone refuses nothing, so right clocks never cause this.
+A missing witness refuses only [a life that is shorter than the lag](bug-one-absent-node-stops-expiry.md).
 
 Correcting such deadlines afterwards was rejected. Clients and the feed have seen them, and the range would have to find those keys again.
 
@@ -31,4 +31,5 @@ Letting a time that is ahead run on would give new keys their right lives. But i
 **Cost.** A range whose time is ahead takes no short time to live until the clocks have caught up, which can be weeks. We first held that to be too high a price. But a lock that is granted there is held for those weeks.
 An owner that took a range without deadlines while its clock was ahead believes replicas that start as far ahead, also after its clock is mended.
 
-**What remains.** If the owner's clock is as wrong as the two replicas', every clock that answers agrees. That looks just like a stop of the cluster, after which locks must be granted. `OpenBugTheyDoIfTheOwnersIsAsWrong` shows it.
+**What remains.** If the owner's clock is as wrong as the two replicas', every clock that answers agrees. That looks just like a stop of the cluster, so a range with deadlines refuses a life that is shorter than the error, and grants a longer one.
+`OpenBugThenTheyLengthenALifeThatIsLongerThanTheError` shows it. A range without deadlines grants any.

@@ -44,11 +44,11 @@ So it does not matter who has run longest, but who was running at a time that th
 - All members together may vouch for a gap, as after a stop of the whole cluster. Each speaks with the nearer of its two times, so one that has seen the leap objects, and one that was mended after its start does not.
   The owner's clock must show the time too, if the range has kept its time. So memory nodes that all boot with a wrong clock erase nothing while the compute nodes' are right.
 - Where there is no witness, the owner moves the known time on by its monotonic clock. A gap thus closes after as long as it is wide, which keeps the bound above.
-- A range with deadlines logs its time with the first of them, after each start of a replica, and every ten minutes. No stored format changed.
+- A range with deadlines logs its time with the first of them, [at once](bug-one-absent-node-stops-expiry.md) after each start of a replica, before a join that brings them, and every ten minutes. No stored format changed.
 - A reader's word that another range has reached a time counts as far as [a memory node bears it out](bug-a-read-spreads-a-wrong-time.md). Without that, one seed of 1,500 had ranges lag by different gaps, and a read across them was refused under right clocks.
 
 **Cost.** Those records, which a feed shows as an `expire` that ends no key. After a stop of all replicas, keys are late while one stays away, or while one or the owner has a slow clock.
-A range that has never logged a time, as one that got its deadlines by a join, needs all three replicas once before any key expires.
+A range that has never logged a time, as one that got its deadlines by a join under 0.4.0, needs all three replicas once before any key expires.
 
 **What remains.** If all three start with clocks that are ahead, and the owner's is too, every clock agrees and none has seen a leap. After a stop of all, nothing tells that from a long stop. One by one, it is how an operator confirms a leap.
 A range without deadlines has no known time, and takes its owner's clock for it. If that is as wrong as two replicas that have just started, a first `EXAT` there is taken for passed.

@@ -348,6 +348,7 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Evict& request) {
 void ServedRange::OnProgress() {
   holds_.OnProgress();
   writes_.OnProgress();
+  time_keeper_.OnProgress();
   reconfigurer_.Step();
 }
 

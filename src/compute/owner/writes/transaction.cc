@@ -21,6 +21,14 @@ constexpr UnixMs kExcessDivisor = 100;
 
 UnixMs OrForEver(UnixMs deadline) { return deadline != 0 ? deadline : UINT64_MAX; }
 
+// A time that lacks a witness catches up after at most as long as it lags, so that delays only a
+// life that is shorter.
+bool MayBeTooLong(UnixMs life, TimeSpan now) {
+  const UnixMs lag = now.shown - std::min(now.shown, now.earliest);
+  const UnixMs excess = std::max(now.disputed, lag - std::min(lag, life));
+  return excess > std::max(kExcessAllowed, life / kExcessDivisor);
+}
+
 class Evaluation {
  public:
   Evaluation(const Values& values, Watches& watches, TimeSpan now, Effect& effect)
@@ -91,9 +99,7 @@ class Evaluation {
     const Failure failure = outcome.applied ? Apply(step, old, written, outcome) : Failure::kNone;
     if (failure != Failure::kNone) return failure;
     if (outcome.applied && step.expiry == Operation::Expiry::kAfter && step.expiry_ms > 0) {
-      effect_.lengthens_life |=
-          now_.disputed >
-          std::max(kExcessAllowed, static_cast<UnixMs>(step.expiry_ms) / kExcessDivisor);
+      effect_.lengthens_life |= MayBeTooLong(static_cast<UnixMs>(step.expiry_ms), now_);
     }
     if (written && !is_last_) written_[step.key] = *written;
     reported_size_ += outcome.old_value.size() + outcome.new_value.size();

@@ -20,7 +20,7 @@ struct Effect {
   UnixMs passed = 0;
   UnixMs pending = UINT64_MAX;    // The earliest that it took for not passed.
   std::optional<Bounds> cleared;  // In place of mutations.
-  // It counted a time to live from a time that may be far ahead, so it must not be logged.
+  // It sets a time to live that may last far too long, so it must not be logged.
   bool lengthens_life = false;
 
   bool HoldsAt(UnixMs logged_time, TimeSpan now) const {

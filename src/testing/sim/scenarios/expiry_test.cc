@@ -420,8 +420,10 @@ TEST_F(Scenario, ExpiryCatchesUpWithAStopThoughOneNodeStaysAway) {
   StopAllForAMinute(scene);
   for (const size_t index : {0, 1}) scene.memory(index).Start();
   ChangeOwner(scene);
-  ASSERT_EQ(scene.Write({Expiring("meanwhile", "v", 1s)}), Code::kOk);
+  EXPECT_EQ(scene.Write({Expiring("meanwhile", "v", 1s)}), Code::kBusy);
+  ASSERT_EQ(scene.Write({Expiring("meanwhile", "v", 60s)}), Code::kOk);
   scene.Pass(62s);
+  EXPECT_EQ(scene.Get("short"), "no value");
   EXPECT_EQ(scene.Get("meanwhile"), "no value");
   ExpectLifeOf(scene, 1s);
 }
@@ -520,29 +522,31 @@ TEST_F(Scenario, ClocksThatDisagreeLengthenNoLifeForGood) {
 
 // Whether a lock that is asked for beside two replicas that have started ahead, with the third
 // away, is still held long after its time, when all is mended.
-bool OutlivesTwoWrongStarts(Duration owners_error) {
+bool OutlivesTwoWrongStarts(Duration error, Duration owners_error, std::chrono::milliseconds ttl) {
   Scene scene(3);
   FinishUpgrade(scene);
   EXPECT_EQ(scene.Write({Expiring("fare", "v", 720h)}), Code::kOk);
   scene.compute().host().wall_offset = owners_error;
-  RestartWithClocksOffBy(scene, {0, 1}, 3h);
+  RestartWithClocksOffBy(scene, {0, 1}, error);
   scene.StopCleanly(2);
-  const Code code = scene.Write({Expiring("lock", "v", 10s)});
+  const Code code = scene.Write({Expiring("lock", "v", ttl)});
   EXPECT_TRUE(code == Code::kOk || code == Code::kBusy);
   scene.compute().host().wall_offset = 0h;
   scene.memory(2).Start();
   scene.Pass(2s);
   RestartWithClocksOffBy(scene, {0, 1}, 0h);
-  scene.Pass(20s);
+  scene.Pass(ttl + 10s);
   return scene.Get("lock") != "no value";
 }
 
 TEST_F(Scenario, NorDoTwoThatStartAheadIfTheOwnersIsRight) {
-  EXPECT_FALSE(OutlivesTwoWrongStarts(0h));
+  EXPECT_FALSE(OutlivesTwoWrongStarts(3h, 0h, 10s));
 }
 
-TEST_F(Scenario, OpenBugTheyDoIfTheOwnersIsAsWrong) {
-  const bool is_late = OutlivesTwoWrongStarts(3h);
+TEST_F(Scenario, NorIfItIsAsWrong) { EXPECT_FALSE(OutlivesTwoWrongStarts(3h, 3h, 10s)); }
+
+TEST_F(Scenario, OpenBugThenTheyLengthenALifeThatIsLongerThanTheError) {
+  const bool is_late = OutlivesTwoWrongStarts(1min, 1min, 2min);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
 }
 

@@ -1,0 +1,179 @@
+// Keys expire on time while one memory node is away, or else a short life is refused.
+
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+using Code = Status::Code;
+
+class KeptTime : public Scenario {
+ protected:
+  KeptTime() {
+    scene.compute().set_watch([this](uint32_t /*lane*/, const owner::Replicator& log) {
+      if (log.range().id == 1) logged_time = log.state().time;
+    });
+    scene.compute().directory()->RaiseLevel(kKnownLevel);
+    scene.Pass(3s);
+  }
+
+  Code Set(std::string_view key, std::chrono::milliseconds ttl) {
+    return scene.Write({{.kind = Operation::Kind::kPut,
+                         .key = key,
+                         .value = "v",
+                         .expiry = Operation::Expiry::kAfter,
+                         .expiry_ms = ttl.count()}});
+  }
+
+  void ExpectALockToLastItsTime() {
+    ASSERT_EQ(Set("lock", 500ms), Code::kOk);
+    scene.Pass(450ms);
+    EXPECT_EQ(scene.Get("lock"), "v");
+    scene.Pass(60ms);
+    EXPECT_EQ(scene.Get("lock"), "no value");
+  }
+
+  void Restart(size_t index, Duration clock_error = {}) {
+    scene.StopCleanly(index);
+    scene.memory(index).host().wall_offset = clock_error;
+    scene.memory(index).Start();
+    scene.Pass(600ms);  // For the owner's next try.
+  }
+
+  void ChangeOwner(const Route& route) {
+    scene.RestartComputeAndClient();
+    ASSERT_TRUE(scene.Take(route));
+  }
+
+  // Any record after the join may be lost with the owner, so `time_at_join` is what counts.
+  Route JoinAndKillOwner(const Route& upper) {
+    Route lower = scene.Call(wire::Confirm{"a"}).value();
+    scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
+      if (log.range().id != 1 || !log.range().bounds.end.empty() || lower.range.joined != 0) return;
+      lower = {log.range(), log.epoch()};
+      time_at_join = log.state().time;
+    });
+    EXPECT_TRUE(scene.Call(wire::Join{upper.range.id}));
+    EXPECT_EQ(scene.Get("session"), "v");
+    scene.compute().Kill();
+    scene.compute().set_watch([](uint32_t /*lane*/, const owner::Replicator& /*log*/) {});
+    return lower;
+  }
+
+  UnixMs Now() const { return (kWallTimeAtStart + scene.now()) / 1ms; }
+
+  UnixMs logged_time = 0;
+  UnixMs time_at_join = 0;
+  Scene scene{6};
+};
+
+TEST_F(KeptTime, ARollingRestartDelaysNoKey) {
+  ASSERT_EQ(Set("session", 24h), Code::kOk);
+  scene.Pass(40s);
+  for (const size_t index : {0, 1}) Restart(index);
+  scene.memory(2).Kill();
+  ChangeOwner(scene.first);
+  ExpectALockToLastItsTime();
+}
+
+TEST_F(KeptTime, NorDoesOneThatChangesTheOwnerEachTime) {
+  ASSERT_EQ(Set("session", 24h), Code::kOk);
+  scene.Pass(40s);
+  for (const size_t index : {0, 1}) {
+    scene.compute().Kill();
+    Restart(index);
+    ChangeOwner(scene.first);
+    scene.Pass(50ms);
+  }
+  scene.memory(2).Kill();
+  ChangeOwner(scene.first);
+  ExpectALockToLastItsTime();
+}
+
+TEST_F(KeptTime, NorDoesAMoveToNodesThatHaveJustStarted) {
+  ASSERT_EQ(Set("session", 24h), Code::kOk);
+  scene.Pass(40s);
+  for (const size_t index : {3, 4, 5}) Restart(index);
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, kSecondSet}));
+  Route route;
+  for (; route.range.replicas != kSecondSet; scene.Pass(10ms))
+    route = scene.Call(wire::Confirm{"a"}).value();
+  scene.Pass(50ms);
+  scene.memory(5).Kill();
+  ChangeOwner(route);
+  ExpectALockToLastItsTime();
+}
+
+TEST_F(KeptTime, ANewOwnerOrConnectionAloneLogsNoTime) {
+  ASSERT_EQ(Set("session", 24h), Code::kOk);
+  scene.Pass(10s);
+  const UnixMs before = logged_time;
+  scene.ResetConnections(0);
+  scene.Pass(10s);
+  ChangeOwner(scene.first);
+  scene.Pass(20s);
+  EXPECT_EQ(logged_time, before);
+}
+
+TEST_F(KeptTime, AJoinThatBringsTheFirstDeadlinesDelaysNoKey) {
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  ASSERT_EQ(Set("session", 24h), Code::kOk);
+  scene.Pass(40s);
+  const UnixMs began = Now();
+  const Route joined = JoinAndKillOwner(upper);
+  EXPECT_GE(time_at_join, began);
+  scene.memory(2).Kill();
+  ChangeOwner(joined);
+  ExpectALockToLastItsTime();
+  EXPECT_EQ(scene.Get("session"), "v");
+}
+
+// The range below has no deadlines, so it would take its owner's word for the time.
+TEST_F(KeptTime, NorDoesItEndOneEarly) {
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  ASSERT_EQ(Set("session", 1h), Code::kOk);
+  scene.compute().host().wall_offset = 3h;
+  for (const size_t index : {0, 1}) Restart(index, 3h);
+  const Route joined = JoinAndKillOwner(upper);
+  EXPECT_LE(time_at_join, Now());
+  scene.memory(2).Kill();
+  ChangeOwner(joined);
+  scene.Pass(20s);
+  EXPECT_EQ(scene.Get("session"), "v");
+}
+
+TEST_F(KeptTime, ALifeThatEndsBeforeTheRangeHasAWitnessIsRefused) {
+  ASSERT_EQ(Set("session", 24h), Code::kOk);
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  scene.Pass(1min);
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  ChangeOwner(scene.first);
+  EXPECT_EQ(Set("lock", 500ms), Code::kBusy);
+  EXPECT_EQ(Set("lock", 55s), Code::kBusy);
+  EXPECT_EQ(scene.Get("lock"), "no value");
+  ASSERT_EQ(Set("longer", 65s), Code::kOk);
+  scene.Pass(64950ms);
+  EXPECT_EQ(scene.Get("longer"), "v");
+  scene.Pass(60ms);
+  EXPECT_EQ(scene.Get("longer"), "no value");
+  ExpectALockToLastItsTime();
+}
+
+// The long life has the range log the slow owner's time.
+TEST_F(KeptTime, SoIsOneAfterASlowOwnerHasBeenMended) {
+  scene.compute().host().wall_offset = -1h;
+  ChangeOwner(scene.first);
+  scene.memory(2).Kill();
+  EXPECT_EQ(Set("lock", 500ms), Code::kBusy);
+  ASSERT_EQ(Set("fare", 720h), Code::kOk);
+  scene.compute().host().wall_offset = 0h;
+  ChangeOwner(scene.first);
+  EXPECT_EQ(Set("lock", 500ms), Code::kBusy);
+  scene.memory(2).Start();
+  scene.Pass(2s);
+  ExpectALockToLastItsTime();
+}
+
+}  // namespace
+}  // namespace weir::sim
