@@ -54,6 +54,7 @@ MemoryNode::MemoryNode(Network& network, const Settings& settings, std::string n
 
 void MemoryNode::Start() {
   world().Note("{} starts", name());
+  world().NoteMemoryStart(name());
   if (damaged_) ++loss_count_;
   Process& process = process_.emplace(network_, host_);
   arena_ = pool::Arena::Create(settings_.arena);

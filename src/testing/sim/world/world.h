@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,9 @@ class World {
     clock_error_min_ = std::min(clock_error_min_, error);
     clock_error_max_ = std::max(clock_error_max_, error);
   }
+  // When each memory node last started.
+  const std::map<std::string, Duration>& memory_starts() const { return memory_starts_; }
+  void NoteMemoryStart(const std::string& name) { memory_starts_[name] = now_; }
 
   // Only the first failure is kept.
   void Fail(std::string reason);
@@ -90,6 +94,7 @@ class World {
   int clock_fault_count_ = 0;
   Duration clock_error_min_{};
   Duration clock_error_max_{};
+  std::map<std::string, Duration> memory_starts_;
   std::string failure_;
   uint64_t digest_ = 0;
   std::string_view actor_;
