@@ -8,7 +8,8 @@
 
 **Fix.** A restore holds a shared lock on the folder's `cluster` file, for which it needs no right to write. A backup drops nothing while there is such a lock.
 
-That left nothing to hold the point between an interrupted restore and its `--resume`. So a restore also makes an empty file that names its point before it loads, and removes it when it has succeeded. A backup spares that point for a day after it last saw any restore run, and then removes the file.
+That left nothing to hold the point between an interrupted restore and its `--resume`. So a restore also makes an empty file that names its point before it loads, and removes it when it has succeeded. A backup spares that point for a day, and then removes the file. A `--resume` renews the file's time, which begins the day anew.
+At first any restore did that, so daily ones would have kept an abandoned point for ever. An independent tester (a model), on these fixes, found that.
 
 **Not taken.** Sparing it for ever. A restore that is given up would then fill the backup's disk.
 
@@ -16,4 +17,4 @@ That left nothing to hold the point between an interrupted restore and its `--re
 
 **What is left.** A restore that may not write to the folder cannot hold its point once it has ended, and warns of that. A backup of 0.4.0 ignores the file.
 
-**Tests.** `NoneIsDroppedDuringARestore` and `ThatOfAnInterruptedRestoreIsKeptUntilItEndsOrForADay` in `folder_test.cc`, and `test_the_point_of_a_killed_restore_is_kept_until_it_is_resumed`.
+**Tests.** `NoneIsDroppedDuringARestore`, `OnlyAResumedRestoreBeginsItsDayAnew` and `ThatOfAnInterruptedRestoreIsKeptUntilItEndsOrForADay` in `folder_test.cc`, and `test_the_point_of_a_killed_restore_is_kept_until_it_is_resumed`.

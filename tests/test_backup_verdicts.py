@@ -96,7 +96,7 @@ def test_a_fast_clock_drops_no_history_and_hides_no_dead_share(shared_cluster, t
         weir("restore", "--verify", folder, check=False))
 
 
-def test_points_after_a_fast_clock_are_found_by_their_true_times(shared_cluster, tmp_path):
+def test_points_after_a_fast_clock_are_named_for_their_true_times(shared_cluster, tmp_path):
     cluster, folder = emptied(shared_cluster), tmp_path / "backup"
     backup, client = Backup(cluster, folder), cluster.patient()
     with fast_clock(tmp_path), backup.running():
@@ -109,7 +109,9 @@ def test_points_after_a_fast_clock_are_found_by_their_true_times(shared_cluster,
     client.set("key", "after")
     with backup.running():
         wait_until(lambda: len(backup.said("carrying on")) == 2)
-    assert restored(cluster, folder, "--until", rfc3339(mistake)) == {b"key": b"before"}
+    said = refusal(weir("restore", "--verify", folder, "--until", rfc3339(mistake), check=False))
+    assert "clock has gone back" in said
+    assert restored(cluster, folder, "--until", said.split()[-1]) == {b"key": b"before"}
 
 
 def test_a_backup_knows_its_cluster_and_its_lag_through_outages(new_cluster, shared_cluster,

@@ -17,9 +17,11 @@ absl::StatusOr<Source> Source::Open(const Options& options, WorkerPool& worker_p
     WEIR_TRY(catalog.status());
     if (const auto point =
             options.until ? catalog->FindMistimed(options.keys, *options.until) : std::nullopt) {
-      spdlog::warn("the last point up to {} has the time {}, since a clock had been ahead",
-                   FormatTime(*options.until), FormatTime(*point));
-      source.until_ = *point;
+      return absl::FailedPreconditionError(
+          fmt::format("{0} has no point near {1}, and the backup's clock has gone back. It read "
+                      "about that time "
+                      "at the point named {2}. If it was right then, give --until {2}",
+                      options.path, FormatTime(*options.until), FormatTime(*point)));
     }
     source.catalog_ = std::make_unique<Catalog>(*std::move(catalog));
     return source;
@@ -34,7 +36,7 @@ absl::StatusOr<Source> Source::Open(const Options& options, WorkerPool& worker_p
 }
 
 absl::Status Source::CheckRestorable() const {
-  if (catalog_) return catalog_->CheckSettled(options_->keys, until_);
+  if (catalog_) return catalog_->CheckSettled(options_->keys, options_->until.value_or(kEndOfTime));
   if (dump_->is_on_disk()) return dump_->Blame(dump_->ReaderAt({}).Start().status());
   return dump_->Blame(absl::InvalidArgumentError(
       "a dump is checked to its end before any of it is loaded, so save it to a file first"));
@@ -51,7 +53,8 @@ absl::StatusOr<Contents> Source::Check() {
 // Even a refusal names only a point whose files have all been read.
 absl::StatusOr<Contents> Source::CheckFolder() {
   while (true) {
-    absl::StatusOr<Catalog::Plan> plan = catalog_->PlanRestore(options_->keys, until_);
+    absl::StatusOr<Catalog::Plan> plan =
+        catalog_->PlanRestore(options_->keys, options_->until.value_or(kEndOfTime));
     WEIR_TRY(plan.status());
     point_ = plan->point;
     time_ = FormatTime(point_);

@@ -30,15 +30,12 @@ class Source {
 
  private:
   Source(const Options& options, WorkerPool& worker_pool)
-      : options_(&options),
-        worker_pool_(&worker_pool),
-        until_(options.until.value_or(kEndOfTime)) {}
+      : options_(&options), worker_pool_(&worker_pool) {}
 
   absl::StatusOr<Contents> CheckFolder();
 
   const Options* options_;
   WorkerPool* worker_pool_;
-  UnixMs until_;  // Among the times that the points have.
   // Exactly one of these is set.
   std::shared_ptr<const InputFile> dump_;
   std::unique_ptr<Catalog> catalog_;

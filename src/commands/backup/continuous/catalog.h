@@ -47,8 +47,8 @@ class Catalog {
 
   // In order.
   std::vector<UnixMs> Points(const Bounds& keys) const;
-  // A point that was taken at that time but has a later one, since a clock had been ahead. Nothing
-  // if another point has about that time, or if it is in any doubt.
+  // The one point at which the clock read that time, but which has a later one, since the clock had
+  // gone back. Nothing if another point has about that time.
   std::optional<UnixMs> FindMistimed(const Bounds& keys, UnixMs time) const;
   // For the last point up to that time.
   absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;

@@ -163,8 +163,8 @@ absl::StatusOr<std::vector<UnixMs>> Folder::ListTimes(
 
 absl::Status Folder::Touch(const std::string& name) const {
   const std::filesystem::path path = path_ / name;
-  const io::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
-  if (!file) return errno == EEXIST ? absl::OkStatus() : Failure("create", path);
+  const io::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644));
+  if (!file || futimens(file.get(), nullptr) != 0) return Failure("create", path);
   return fsync(file.get()) == 0 ? absl::OkStatus() : Failure("sync", path);
 }
 

@@ -128,7 +128,7 @@ class Folder {
   absl::StatusOr<std::vector<UnixMs>> ListTimes(
       const std::string& name, std::optional<UnixMs> (*parse)(std::string_view)) const;
   // These three succeed if it is done already.
-  absl::Status Touch(const std::string& name) const;  // Makes an empty file.
+  absl::Status Touch(const std::string& name) const;  // Makes an empty file, or renews its time.
   absl::Status MakeFolder(const std::string& name) const;
   absl::Status Remove(const std::string& name) const;
   absl::Status Rename(const std::string& name, const std::string& new_name) const;

@@ -136,7 +136,7 @@ TEST_F(BackupPoints, NoneIsRestoredForAMuchLaterTime) {
   EXPECT_EQ(Outcome(), "4");
 }
 
-TEST_F(BackupPoints, ThoseAfterALeapOfTheClockAreFoundByTheirTrueTimes) {
+TEST_F(BackupPoints, ThoseAfterALeapOfTheClockAreNamedButNeverChosen) {
   AddGeneration({}, 1, 4);
   AddChanges({}, 1000, {4000, 900'000}, [](ChangeSorter&) {});
   UnixMs point = 900'000;
@@ -148,9 +148,11 @@ TEST_F(BackupPoints, ThoseAfterALeapOfTheClockAreFoundByTheirTrueTimes) {
     ++point;
   }
   EXPECT_EQ(Outcome(14'000), "4");
-  EXPECT_EQ(Outcome(22'999), "20");
-  EXPECT_EQ(Outcome(23'000), "23");
-  EXPECT_EQ(Outcome(36'000), "26");
+  // The folder would look the same if the clock had been right at first, and slow later.
+  const std::map<UnixMs, UnixMs> named = {{22'999, 900'001}, {23'000, 900'002}, {36'000, 900'003}};
+  for (const auto& [time, name] : named) {
+    EXPECT_THAT(Outcome(time), testing::EndsWith("give --until " + FormatTime(name))) << time;
+  }
   EXPECT_EQ(Outcome(900'002), "23");
   // Two gaps, a time that the clock read twice, and one that may yet get a point.
   for (const UnixMs time : {19'999, 36'001, 62'000, 65'000}) {
@@ -339,6 +341,28 @@ TEST_F(BackupPoints, ThatOfAnInterruptedRestoreIsKeptUntilItEndsOrForADay) {
         retention.DropBefore(7000, is_resumed ? began : began + Retention::kResumeTime).ok());
     EXPECT_EQ(Points().front(), 6000);
     EXPECT_THAT(folder().List("").value(), ElementsAre(names::Share({})));
+  }
+}
+
+TEST_F(BackupPoints, OnlyAResumedRestoreBeginsItsDayAnew) {
+  for (const bool is_resumed : {true, false}) {
+    AddGeneration({}, 1, 3);
+    AddGeneration({}, 3, 5);
+    ASSERT_TRUE(folder().Write(names::kCluster, std::string("cluster")).ok());
+    const std::string mark = names::Resume("new", {}, 2000);
+    ASSERT_TRUE(folder().Touch(mark).ok());
+    std::filesystem::last_write_time(Path(mark), std::filesystem::last_write_time(Path(mark)) - 1h);
+
+    Retention retention(folder(), {}, worker_pool());
+    const Instant began = Now();
+    ASSERT_TRUE(retention.DropBefore(5000, began).ok());
+    {
+      const io::FileDescriptor hold = folder().HoldForRestore();
+      ASSERT_TRUE(!is_resumed || folder().Touch(mark).ok());
+      ASSERT_TRUE(retention.DropBefore(5000, began + 1h).ok());
+    }
+    ASSERT_TRUE(retention.DropBefore(5000, began + Retention::kResumeTime).ok());
+    EXPECT_EQ(Points().front(), is_resumed ? 2000 : 4000);
   }
 }
 

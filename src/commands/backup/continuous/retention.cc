@@ -32,26 +32,25 @@ absl::Status Retention::DropBefore(UnixMs time, Instant now) {
 
 // A restore makes its mark while it holds the folder, so that is looked at first.
 absl::StatusOr<UnixMs> Retention::FirstInUse(Instant now) {
-  if (folder_.IsHeldForRestore()) {
-    idle_since_.clear();
-    return 0;
-  }
+  if (folder_.IsHeldForRestore()) return 0;
   const auto entries = folder_.List("");
   WEIR_TRY(entries.status());
-  std::erase_if(idle_since_, [&](const auto& mark) {
-    return !std::ranges::binary_search(*entries, mark.first);
-  });
+  std::erase_if(
+      marks_, [&](const auto& mark) { return !std::ranges::binary_search(*entries, mark.first); });
   UnixMs first = kEndOfTime;
   for (const std::string& name : *entries) {
     const std::optional<UnixMs> point = names::ParseResume(name);
     if (!point) continue;
-    const auto [mark, is_new] = idle_since_.try_emplace(name, now);
-    if (is_new) {
+    std::error_code gone;
+    const auto touched = std::filesystem::last_write_time(folder_.File(name).path, gone);
+    const auto [mark, is_new] = marks_.try_emplace(name);
+    if (is_new || mark->second.touched != touched) {
+      mark->second = {touched, now};
       spdlog::warn(
           "--keep spares {} for a day, as its restore is unfinished. Remove {} to end that",
           FormatTime(*point), folder_.File(name).path);
     }
-    if (now < mark->second + kResumeTime) {
+    if (now < mark->second.idle_since + kResumeTime) {
       first = std::min(first, *point);
     } else {
       folder_.Remove(name).IgnoreError();

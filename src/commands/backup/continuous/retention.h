@@ -18,6 +18,10 @@ class Retention {
   absl::Status DropBefore(UnixMs time, Instant now = Now());
 
  private:
+  struct Mark {
+    std::filesystem::file_time_type touched;  // Only a change of it means anything.
+    Instant idle_since;
+  };
   // The earliest point that a restore may be reading or may resume: 0 while one runs.
   absl::StatusOr<UnixMs> FirstInUse(Instant now);
   // The start of the first generation that must stay.
@@ -27,7 +31,7 @@ class Retention {
   const Bounds keys_;
   WorkerPool& worker_pool_;
   std::map<std::string, absl::Status> damage_;  // By path. Those files are not read again.
-  std::map<std::string, Instant> idle_since_;   // By the names of the restores' marks.
+  std::map<std::string, Mark> marks_;           // Those of unfinished restores, by name.
 };
 
 }  // namespace weir::backup
