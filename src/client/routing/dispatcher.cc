@@ -97,7 +97,9 @@ Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Credit& credit = lane.credit;
   if (code == Code::kOk) credit.OnServed();
   if (code == Code::kOverloaded) credit.OnRefused(loop_.now());
-  if (rpc::IsReply(code)) NoteArrival(pending_call);
+  // An owner sends these two when it has held a call for too long, which is no progress.
+  if (rpc::IsReply(code) && code != Code::kUncertain && code != Code::kBusy)
+    NoteArrival(pending_call);
   EndAttempt(pending_call);
   link.Note(code);
   if (!link.down()) link.line().OnAnswered(AttentiveTime() - pending_call.sent_);

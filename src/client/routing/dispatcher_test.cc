@@ -49,6 +49,24 @@ TEST_F(DispatcherTest, ReadsWaitWhileASlowLinkBringsTheAnswersAheadOfThem) {
   EXPECT_EQ(Await(Get("k")), kOk);
 }
 
+// Each write has reached the owner at once, which fails it after two seconds, again and again.
+TEST_F(DispatcherTest, WritesThatAnOwnerHoldsAndFailsEndWithTheirPatience) {
+  for (const Code later_code : {Code::kUncertain, Code::kBusy}) {
+    script = [this, later_code](const Call& call) {
+      if (call.type != kWrite) return call.Serve();
+      After(2s, [call, later_code] { call.Fail(call.in_doubt ? later_code : Code::kUncertain); });
+    };
+    std::vector<const Answer*> answers;
+    for (int key = 0; key < 10; ++key, loop.RunFor(200ms))
+      answers.push_back(&Put("k" + std::to_string(key), ""));
+    loop.RunFor(30s);
+    for (const Answer* answer : answers) {
+      EXPECT_EQ(answer->code, kUnknown);
+      EXPECT_NEAR(answer->wait / 1ms, 5000, 200);
+    }
+  }
+}
+
 // The link to each node carries a hundred writes a second, so the batch takes eight seconds.
 struct SlowBatchTest : DispatcherTest {
   SlowBatchTest() {
