@@ -14,3 +14,6 @@ There were two causes.
 The cost: if an owner refuses a whole batch as busy for 5 s while the rest is in the kernel's buffers on a slow link, that rest ends as unknown, not as busy.
 
 The tests are `StopTest.AnswersTheWritesThatAreStillOpenBeforeTheNodeEnds`, which got no reply without the fix, and `DispatcherTest.WritesThatAnOwnerHoldsAndFailsEndWithTheirPatience`, whose writes waited up to 19 s.
+
+In the tester's case all ten writes are now answered, with a stop and without. On a machine with over four times as many runnable threads as cores, six runs took 5.0 to 9.5 s, one of them 8.6 s for a lone write.
+Patience leaves out the stalls of the node's own thread, which would explain that. It was not traced.
