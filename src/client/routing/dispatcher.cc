@@ -36,6 +36,8 @@ constexpr uint32_t kPromptRetriesMax = 8;
 constexpr Duration kExcusedWaitMin = 150ms;
 // So that a batch which is refused again and again comes to an end.
 constexpr uint32_t kExcusedAttemptsMax = 8;
+// It must outlast a tick on a fast link, and be sent twice within kHorizonLag on a slow one.
+constexpr size_t kUnsentSizeMax = kMiB;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
 Counter shed("weir_client_shed_total",
@@ -50,7 +52,8 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Sh
       shedding_(shedding),
       locator_(loop, seeds, [this](Instant deadline) { ReviewBy(deadline); }),
       tick_timer_(loop, [this] { Tick(); }),
-      review_timer_(loop, [this] { Review(); }) {}
+      review_timer_(loop, [this] { Review(); }),
+      held_timer_(loop, [this] { SendHeld(); }) {}
 
 bool Dispatcher::Sheds(std::string_view key, size_t refused_count) {
   closed_loop_.OnIssued(loop_.now(), pending_call_count_ + refused_count);
@@ -101,6 +104,8 @@ Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   if (rpc::IsReply(code) && code != Code::kUncertain && code != Code::kBusy)
     NoteArrival(pending_call);
   EndAttempt(pending_call);
+  // Not at once, as Refresh() must find this call in its new state.
+  if (lane.first_held != nullptr) rpc::IsReply(code) ? held_timer_.Within(0ns) : TakeBackHeld(lane);
   link.Note(code);
   if (!link.down()) link.line().OnAnswered(AttentiveTime() - pending_call.sent_);
   return link;
@@ -162,7 +167,12 @@ void Dispatcher::Tick() {
   bool may_expire = !waiting_.empty();
   any_overloaded_ = false;
   for (InFlight& lane : lanes_) {
-    lane.send_queue.Watch(loop_.now(), attentive_clock_, lane.link.caller());
+    Duration held_for{};
+    if (lane.first_held != nullptr) {
+      held_for = attentive_clock_ - lane.first_held->sent_;
+      held_timer_.Within(0ns);
+    }
+    lane.send_queue.Watch(loop_.now(), attentive_clock_, lane.link.caller(), held_for);
     any_overloaded_ |= lane.send_queue.overloaded(loop_.now()) || lane.credit.needed(loop_.now());
     if (lane.oldest == nullptr) continue;
     // The calls ahead may be ones that were abandoned, whose answers nobody hears of.
@@ -265,7 +275,39 @@ void Dispatcher::TrySend(PendingCall& pending_call, Target target) {
     return ReviewBy(pending_call.not_before_);
   if (!pending_call.Prepare(link)) return;
   BeginAttempt(pending_call, target);
-  pending_call.call_ = pending_call.Send(link.caller());
+  if (!pending_call.held_) pending_call.call_ = pending_call.Send(link.caller());
+}
+
+// Behind a long queue, a write's number would grow stale, and a lost connection would leave it in
+// doubt. But an owner must see how long a sheddable call has waited, and a program that wants no
+// shedding keeps its queue short by itself. A call that is sent again passes later ones.
+bool Dispatcher::MustHold(const InFlight& lane, const PendingCall& pending_call) const {
+  if (lane.first_held != nullptr) return pending_call.serial_ > lane.first_held->serial_;
+  return shedding_ == Shedding::kOn && pending_call.sheddable_ == rpc::Sheddable::kNo &&
+         lane.link.caller().unsent() >= kUnsentSizeMax;
+}
+
+void Dispatcher::SendHeld() {
+  for (InFlight& lane : lanes_) {
+    rpc::Caller& caller = lane.link.caller();
+    while (lane.first_held != nullptr && caller.unsent() < kUnsentSizeMax) {
+      PendingCall& pending_call = *lane.first_held;
+      pending_call.Refresh();
+      Unhold(pending_call);
+      pending_call.call_ = pending_call.Send(caller);
+    }
+  }
+}
+
+void Dispatcher::TakeBackHeld(InFlight& lane) {
+  while (lane.first_held != nullptr) Abandon(*lane.first_held);
+  Wake();
+}
+
+void Dispatcher::Unhold(PendingCall& pending_call) {
+  pending_call.held_ = false;
+  InFlight& lane = *pending_call.in_flight_;
+  if (lane.first_held == &pending_call) lane.first_held = pending_call.newer_;
 }
 
 void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
@@ -279,11 +321,13 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
   pending_call.sheddable_ =
       rpc::Sheddable{pending_call.may_shed_ && AddsToBacklog(*lane, pending_call.flow_)};
   lane->flows.OnSent(pending_call.flow_);
-  pending_call.newer_ = nullptr;
-  pending_call.older_ = std::exchange(lane->newest, &pending_call);
+  pending_call.held_ = MustHold(*lane, pending_call);
+  PendingCall* const newer = pending_call.newer_ = pending_call.held_ ? nullptr : lane->first_held;
+  pending_call.older_ = std::exchange(newer ? newer->older_ : lane->newest, &pending_call);
   (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
   pending_call.queued_since_ = clock_;
-  if (lane->first_queued == nullptr) lane->first_queued = &pending_call;
+  if (lane->first_queued == newer) lane->first_queued = &pending_call;
+  if (pending_call.held_ && lane->first_held == nullptr) lane->first_held = &pending_call;
   ++lane->count;
   ++in_flight_count_;
   lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
@@ -307,9 +351,10 @@ void Dispatcher::EndAttempt(PendingCall& pending_call) {
 }
 
 void Dispatcher::Abandon(PendingCall& pending_call) {
-  pending_call.link_->Abandon(pending_call.call_);
+  const bool was_sent = !pending_call.held_;
+  was_sent ? pending_call.link_->Abandon(pending_call.call_) : Unhold(pending_call);
   EndAttempt(pending_call);
-  pending_call.OnUncertain();
+  if (was_sent) pending_call.OnUncertain();
   Wait(pending_call);
 }
 

@@ -22,6 +22,8 @@ struct InFlight {
   // The first that was sent after all that have been answered. It may still be on its way.
   PendingCall* first_queued = nullptr;
   Duration queue_moved_at{};  // When a call ahead of that was last answered.
+  // From this one on, they have yet to be given to the connection: see Dispatcher::MustHold().
+  PendingCall* first_held = nullptr;
   size_t count = 0;
   // No call's patience ends before this.
   Duration expiry = Duration::max();
@@ -37,6 +39,8 @@ class PendingCall {
  public:
   // The lane that has the attempt in flight; null while the pending call waits.
   Link* in_flight_to() const { return in_flight_ != nullptr ? link_ : nullptr; }
+  // Whether the connection has been given that attempt.
+  bool is_on_its_way() const { return in_flight_ != nullptr && !held_; }
 
  protected:
   // It leaves out a long wait behind earlier calls to the lane, while those were being answered.
@@ -50,6 +54,8 @@ class PendingCall {
 
   // If false, the pending call waits for Dispatcher::Wake().
   virtual bool Prepare(const Link& /*link*/) { return true; }
+  // Before Send(), for an attempt that was held. 
+  virtual void Refresh() {}
   // The callback must call Dispatcher::Answered(), and then Retry() or Finish().
   virtual rpc::Caller::CallId Send(rpc::Caller& caller) = 0;
   // An attempt was left unanswered, and may yet take effect.
@@ -83,6 +89,7 @@ class PendingCall {
   uint32_t failure_count_ = 0;
   Flows::Flow flow_ = 0;
   bool unanswered_ = false;  // Its patience ended with an attempt in flight.
+  bool held_ = false;
 };
 
 // Sends pending calls to their owners, again and again if need be, until their patience ends.
@@ -129,6 +136,10 @@ class Dispatcher {
   void TrySend(PendingCall& pending_call, Path& path);
   void TrySend(PendingCall& pending_call, Target target);
   void BeginAttempt(PendingCall& pending_call, Target target);
+  bool MustHold(const InFlight& lane, const PendingCall& pending_call) const;
+  void SendHeld();
+  void TakeBackHeld(InFlight& lane);
+  static void Unhold(PendingCall& pending_call);
   bool AddsToBacklog(const InFlight& lane, Flows::Flow flow) const;
   void NoteArrival(PendingCall& pending_call);
   static void ExcuseWait(PendingCall& pending_call);
@@ -159,6 +170,7 @@ class Dispatcher {
   bool any_overloaded_ = false;  // Of the lanes, at the last tick.
   io::Timer tick_timer_;
   io::Timer review_timer_;
+  io::Timer held_timer_;
 };
 
 // What a caller is told about a call that had no effect.

@@ -10,7 +10,8 @@ namespace weir::client {
 class SendQueue {
  public:
   // Every few milliseconds. `clock` leaves out the time in which nothing could be sent.
-  void Watch(Instant now, Duration clock, const rpc::Caller& caller) {
+  // `held_for` is how long the next call has been waiting to join the queue.
+  void Watch(Instant now, Duration clock, const rpc::Caller& caller, Duration held_for = {}) {
     const size_t unsent = caller.unsent();
     wait_ = std::max(wait_, clock - marked_at_);
     // Each connection counts its own bytes, so a spare might not reach the mark for hours.
@@ -20,16 +21,20 @@ class SendQueue {
       mark_ = caller.calls_size();
       marked_at_ = clock;
     }
-    overload_.Observe(now, wait_);
+    held_for_ = held_for;
+    overload_.Observe(now, wait());
   }
 
   bool overloaded(Instant now) const { return overload_.active(now); }
   // Reads do not go first here, as they are a small part of the bytes.
-  bool Sheds(Instant now) { return overload_.Sheds(now, wait_, rpc::Overload::Kind::kWrite); }
+  bool Sheds(Instant now) { return overload_.Sheds(now, wait(), rpc::Overload::Kind::kWrite); }
 
  private:
+  Duration wait() const { return wait_ + held_for_; }
+
   rpc::Overload overload_;
   Duration wait_{};
+  Duration held_for_{};
   const rpc::Caller* marked_caller_ = nullptr;
   uint64_t mark_ = 0;
   Duration marked_at_{};

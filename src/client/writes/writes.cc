@@ -16,6 +16,8 @@ constexpr Duration kProlongationMax = 20s;
 // A deadline is at least three times as far off as this.
 constexpr Duration kExtensionPeriod = 20ms;
 constexpr Duration kPromptness = 15ms;
+// A write that was held gets a new number if its own is older.
+constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
 constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
@@ -67,7 +69,14 @@ class Writes::Write final : public PendingCall {
       Prolong();
       return false;
     }
-    return !stale_ || TryRenumber();
+    if (stale_ && !TryRenumber()) return false;
+    attempt_ = ++writes_.attempt_count_;
+    return true;
+  }
+
+  void Refresh() override {
+    if (number_ + kNumberAgeMax.count() < writes_.NumberByClock() && FirstUnrefused() == nullptr)
+      writes_.Renumber(*this);
   }
 
   uint64_t chain() const { return group_ + branch_; }
@@ -111,7 +120,7 @@ class Writes::Write final : public PendingCall {
   // refused.
   const Write* FirstUnrefused() const {
     for (const Write* write = this; write != nullptr; write = write->behind_) {
-      if (write->uncertain_ || write->overtaken_ || write->in_flight_to() != nullptr) return write;
+      if (write->uncertain_ || write->overtaken_ || write->is_on_its_way()) return write;
     }
     return nullptr;
   }
@@ -124,7 +133,6 @@ class Writes::Write final : public PendingCall {
   }
 
   rpc::Caller::CallId Send(rpc::Caller& caller) override {
-    attempt_ = ++writes_.attempt_count_;
     sent_after_ = before_ != nullptr ? before_->number_ : number_;
     out_of_order_ = false;
     uint64_t deadline = 0;
@@ -393,7 +401,7 @@ bool Writes::FloorHasPassed(uint64_t number) const {
 }
 
 void Writes::Number(Write& write) {
-  write.number_ = last_number_ = std::max(last_number_ + 1, loop_.WallTime() + clock_offset_);
+  write.number_ = last_number_ = std::max(last_number_ + 1, NumberByClock());
   write.higher_ = nullptr;
   write.lower_ = std::exchange(highest_, &write);
   (write.lower_ ? write.lower_->higher_ : lowest_) = &write;

@@ -57,6 +57,7 @@ class Writes {
   bool EndsWithLoad(uint64_t chain) const;
   bool AwaitsOtherBranch(const Write& write);
   void LeaveFork(const Write& write);
+  uint64_t NumberByClock() const { return loop_.WallTime() + clock_offset_; }
   void Number(Write& write);
   void Unlist(Write& write);
   void Renumber(Write& first);

@@ -67,6 +67,7 @@ class TestLoop final : public io::Loop {
   std::map<std::string, absl::Status> refusals;
   std::map<std::string, int> dial_counts;
   Duration clock_error{};
+  size_t request_bytes_per_10ms = SIZE_MAX;  // Of each connection.
 
  private:
   struct End {
@@ -138,9 +139,13 @@ class TestLoop final : public io::Loop {
       End& from = connection.ends[side];
       End& to = connection.ends[1 - side];
       if (!connection.broken && !to.paused && !from.output.empty() && now() >= from.held_until) {
-        to.input.Append(from.output.view());
-        from.output.Clear();
-        to.has_news = from.drained = true;
+        const size_t size =
+            std::min(from.output.size(), side == 0 ? request_bytes_per_10ms : SIZE_MAX);
+        to.input.Append(from.output.view().substr(0, size));
+        from.output.Consume(size);
+        to.has_news = true;
+        from.drained = from.output.empty();
+        if (!from.drained) from.held_until = now() + 10ms;
       }
       busy |= to.receiver != nullptr && (connection.broken || (to.has_news && !to.paused));
     }
