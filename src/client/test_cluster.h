@@ -8,6 +8,7 @@
 #include "client/router.h"
 #include "common/rpc/server.h"
 #include "common/rpc/test_loop.h"
+#include "protocol/lease/clock.h"
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/standby_calls.h"
@@ -184,6 +185,10 @@ class TestCluster {
   Duration ping_delay{};
   int ping_count = 0;
   std::vector<RunningNode> roster;
+  // So do extensions.
+  const lease::Clock clock{loop};
+  uint64_t last_deadline = 0;
+  bool has_uncommitted = false;
   std::unique_ptr<Router> router;
 
  private:
@@ -236,6 +241,11 @@ class TestCluster {
     server.Handle<wire::Ping>([this, &server](rpc::ReplyTo to, const wire::Ping& /*ping*/) {
       ++ping_count;
       After(ping_delay, [&server, to] { server.Reply(to, rpc::Done{}); });
+    });
+    server.Handle<wire::Extend>([this, &server](rpc::ReplyTo to, const wire::Extend& call) {
+      last_deadline = call.deadline;
+      const bool tells = call.asks_for_uncommitted.value && has_uncommitted;
+      server.Reply(to, wire::Extend::Reply{clock.Read(), {tells}});
     });
     server.Handle<wire::AwaitMoves>([](rpc::ReplyTo /*to*/, const wire::AwaitMoves& /*call*/) {});
     server.Handle<wire::PollFeed>([&server](rpc::ReplyTo to, const wire::PollFeed& /*call*/) {

@@ -10,6 +10,8 @@ constexpr Duration kReadingPeriod = 4s;
 constexpr Duration kConfirmationPoll = 250us;
 // With so many unanswered, half of the shortest lease is spent on the way.
 constexpr size_t kLaggingCallCount = 2;
+// A lane that has been silent for so long is no longer asked about writes that were given up.
+constexpr Duration kSilenceMax = 5s;
 
 }  // namespace
 
@@ -55,14 +57,38 @@ void Deadlines::Doubt(Link& link) {
   if (Lane& lane = lanes_[&link]; lane.call_count == 0) lane.next_reading = {};
 }
 
+void Deadlines::NoteGivenUp(Link& link) {
+  Lane& lane = lanes_[&link];
+  lane.given_up_in = lease_periods_.current();
+  lane.given_up_at = lane.heard_at = loop_.now();
+  if (std::ranges::count(given_up_, &link) == 0) given_up_.push_back(&link);
+}
+
+bool Deadlines::ExtendGivenUp() {
+  std::erase_if(given_up_, [this](Link* link) {
+    Lane& lane = lanes_[link];
+    if (HasEnded(lane.given_up_in) || loop_.now() >= lane.heard_at + kSilenceMax)
+      lane.given_up_in = lease::kNoLeasePeriod;
+    return lane.given_up_in == lease::kNoLeasePeriod;
+  });
+  for (Link* link : given_up_) Extend(*link);
+  return !given_up_.empty();
+}
+
 void Deadlines::Send(Link& link, Lane& lane, lease::LeasePeriod lease_period, uint64_t deadline) {
   lane.next_reading = loop_.now() + kReadingPeriod;
   lane.deadline_sent = deadline;
   ++lane.call_count;
-  link.line().Aside(wire::Extend{client_, lease_period, deadline},
-                    [this, &link, asked = loop_.now()](const auto& result) {
+  const bool asks = lane.given_up_in == lease_period;
+  link.line().Aside(wire::Extend{client_, lease_period, deadline, {asks}},
+                    [this, &link, asks, asked = loop_.now()](const auto& result) {
                       Lane& lane = lanes_[&link];
                       --lane.call_count;
+                      if (result.ok() && asks && asked > lane.given_up_at) {
+                        lane.heard_at = loop_.now();
+                        if (!result.reply.has_uncommitted.value)
+                          lane.given_up_in = lease::kNoLeasePeriod;
+                      }
                       if (!result.ok()) {
                         lane.next_reading = {};
                       } else if (lane.clock.Take({result.reply.clock, asked, loop_.ExactNow()})) {

@@ -26,6 +26,12 @@ class Deadlines {
   // The lane may have restarted, with another clock.
   void Doubt(Link& link);
 
+  // A write of the current lease period was given up, and may lie uncommitted in a log of that
+  // lane. Its deadline must be extended until it commits, or reads there would wait for it.
+  void NoteGivenUp(Link& link);
+  // Does that once. False if no lane needs it any longer.
+  bool ExtendGivenUp();
+
  private:
   struct Lane {
     LaneClock clock;
@@ -33,6 +39,10 @@ class Deadlines {
     uint64_t deadline_sent = 0;
     size_t call_count = 0;  // Unanswered.
     std::unique_ptr<Bypass> bypass;
+    // The lease period of its writes that were given up, while any may be uncommitted.
+    lease::LeasePeriod given_up_in = lease::kNoLeasePeriod;
+    Instant given_up_at;
+    Instant heard_at;  // Or when the last was given up, if that is later.
   };
 
   lease::LeasePeriods::Standing ReadStanding();
@@ -46,6 +56,7 @@ class Deadlines {
   std::vector<std::string> unreached_;
   absl::flat_hash_map<Link*, Lane> lanes_;
   std::vector<Link*> unconfirmed_;  // Their writes wait for a reading to come into use.
+  std::vector<Link*> given_up_;     // Those with such writes.
   io::Timer confirmation_timer_;
 };
 

@@ -218,6 +218,8 @@ class Writes::Write final : public PendingCall {
     unknown_writes.Add();
     given_up_ = true;
     writes_.NoteUnknown(*this);
+    if (lease_period_ != lease::kNoLeasePeriod && !fenced())
+      writes_.deadlines_->NoteGivenUp(*last_link());
     End({Status::Code::kUnknown, why});
   }
 
@@ -457,7 +459,7 @@ void Writes::AdvanceFloor() {
 }
 
 void Writes::ExtendDeadlines() {
-  if (lowest_ != nullptr) extension_timer_.After(kExtensionPeriod);
+  if (deadlines_->ExtendGivenUp() || lowest_ != nullptr) extension_timer_.After(kExtensionPeriod);
   const Link* last = nullptr;
   for (const Write* write = lowest_; write != nullptr && loop_.now() - write->began_ >= kPromptness;
        write = write->higher_) {

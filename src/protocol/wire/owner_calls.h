@@ -106,13 +106,16 @@ struct Extend {
   static constexpr OwnerCall kType = OwnerCall::kExtend;
   struct Reply {
     Fixed64 clock;  // In nanoseconds from a random start.
-    WEIR_FIELDS(clock)
+    // If asked: a write of that lease period is in a log of this lane, and has yet to commit.
+    Since<13, bool, IfUnknown::kOmit> has_uncommitted;
+    WEIR_FIELDS(clock, has_uncommitted)
   };
 
   Fixed64 client;
   uint64_t lease_period = 0;
   uint64_t deadline = 0;  // 0 moves nothing.
-  WEIR_FIELDS(client, lease_period, deadline)
+  Since<13, bool, IfUnknown::kOmit> asks_for_uncommitted;
+  WEIR_FIELDS(client, lease_period, deadline, asks_for_uncommitted)
 };
 
 // Asks for the node's next lease::Contact, which renews a proxy's lease as it does the node's own.

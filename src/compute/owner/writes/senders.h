@@ -8,7 +8,12 @@ namespace weir::owner {
 // ended, its users take the next read to tell whether their writes landed.
 class Senders {
  public:
-  Senders(io::Loop& loop, const Sessions& sessions) : loop_(loop), sessions_(sessions) {}
+  Senders(io::Loop& loop, Sessions& sessions) : loop_(loop), sessions_(sessions) {
+    sessions.Enlist(*this);
+  }
+  Senders(const Senders&) = delete;
+  Senders& operator=(const Senders&) = delete;
+  ~Senders() { sessions_.Delist(*this); }
 
   // The write has committed once the commit point reaches `mark`.
   void Add(const wire::Write& write, Position mark) {
@@ -16,6 +21,7 @@ class Senders {
   }
   void OnCommit(Position commit);
   bool empty() const { return senders_.empty(); }
+  bool Contains(Sessions::Key key) const { return senders_.contains(key); }
   // Whether any may have ended by now.
   bool AnyFenced();
 
@@ -29,7 +35,7 @@ class Senders {
   void HeedPauses();
 
   io::Loop& loop_;
-  const Sessions& sessions_;
+  Sessions& sessions_;
   absl::flat_hash_map<Sessions::Key, Sender> senders_;
   uint64_t pause_count_ = 0;
   Instant all_live_until_ = Instant::max();  // At the least.

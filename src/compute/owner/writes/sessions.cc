@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/base/counter.h"
+#include "compute/owner/writes/senders.h"
 #include "protocol/topology/votes.h"
 
 namespace weir::owner {
@@ -79,8 +80,11 @@ void Sessions::Refuse(rpc::ReplyTo to) {
 }
 
 void Sessions::Serve(rpc::ReplyTo to, const wire::Extend& request) {
-  server_.Reply(to, wire::Extend::Reply{clock().Read()});
   const Key key(request.client, request.lease_period);
+  const bool has_uncommitted =
+      request.asks_for_uncommitted.value &&
+      std::ranges::any_of(senders_, [&](const Senders* senders) { return senders->Contains(key); });
+  server_.Reply(to, wire::Extend::Reply{clock().Read(), {has_uncommitted}});
   if (sessions_.size() < kSessionCountMax || sessions_.contains(key)) Extend(key, request.deadline);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "common/base/fifo.h"
 #include "common/rpc/server.h"
@@ -9,6 +10,8 @@
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
+
+class Senders;
 
 // Fences the clients that write for others. A session is one period of such a client's lease. It is
 // live until the latest deadline that the client has named, by this lane's own clock, so a lane
@@ -44,6 +47,10 @@ class Sessions {
   lease::Clock clock() const { return first_clock_.Restarted(pause_count()); }
   uint64_t pause_count() const { return own_lease_.pause_count(); }
 
+  // Those of each range of the lane.
+  void Enlist(const Senders& senders) { senders_.insert(&senders); }
+  void Delist(const Senders& senders) { senders_.erase(&senders); }
+
  private:
   struct Parked {
     rpc::ReplyTo to;
@@ -68,6 +75,7 @@ class Sessions {
   const lease::LeasePeriods& own_lease_;
   const lease::Clock first_clock_;
   absl::flat_hash_map<Key, Session> sessions_;
+  absl::flat_hash_set<const Senders*> senders_;
   size_t parked_bytes_ = 0;
   io::Timer sweep_timer_;
 };

@@ -66,5 +66,16 @@ TEST_F(FencedWrites, NoReadWaitsForASenderThatKeepsItsLease) {
   EXPECT_TRUE(IsPutOff(wire::Get{.key = "k"}));
 }
 
+TEST_F(FencedWrites, TheSenderIsToldUntilItsWriteCommits) {
+  const auto is_told = [&](uint64_t lease_period) {
+    return scene.Call(wire::Extend{kClient, lease_period, 0, {true}}).value().has_uncommitted.value;
+  };
+  EXPECT_TRUE(is_told(kLeasePeriod));
+  EXPECT_FALSE(is_told(kLeasePeriod + 1));
+  scene.Pass(1s);
+  ASSERT_EQ(written, rpc::Code::kOk);
+  EXPECT_FALSE(is_told(kLeasePeriod));
+}
+
 }  // namespace
 }  // namespace weir::sim
