@@ -56,7 +56,7 @@ class PendingCall {
 
   // If false, the pending call waits for Dispatcher::Wake().
   virtual bool Prepare(const Link& /*link*/) { return true; }
-  // Before Send(), for an attempt that was held. 
+  // Before Send(), for an attempt that was held.
   virtual void Refresh() {}
   // The callback must call Dispatcher::Answered(), and then Retry() or Finish().
   virtual rpc::Caller::CallId Send(rpc::Caller& caller) = 0;

@@ -15,6 +15,7 @@ struct LongBatch : testing::TestWithParam<const char*>, TestCluster {
     loop.request_bytes_per_10ms = 4000;
     script = [this](const Call& call) {
       horizon = loop.WallTime() - wire::Write::kHorizonLag.count();
+      data.clear();  // Each probe would copy it.
       if (call.type == kWrite) return on_write(call);
       call.Serve();
     };

@@ -73,7 +73,7 @@ TEST_F(FencedWrites, TheSenderIsToldUntilItsWriteCommits) {
   EXPECT_TRUE(is_told(kLeasePeriod));
   EXPECT_FALSE(is_told(kLeasePeriod + 1));
   scene.Pass(1s);
-  ASSERT_EQ(written, rpc::Code::kOk);
+  ASSERT_EQ(scene.Get("k"), "new");
   EXPECT_FALSE(is_told(kLeasePeriod));
 }
 
