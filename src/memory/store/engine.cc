@@ -31,7 +31,9 @@ class DiskEngine final : public Engine {
     }
     std::vector<Recovered> loaded;
     for (const RangeId range : ranges) {
-      absl::StatusOr<Checkpoint> checkpoint = Load(range);
+      absl::Status refusal;
+      absl::StatusOr<Checkpoint> checkpoint = Load(range, refusal);
+      WEIR_TRY(refusal);
       if (absl::IsDataLoss(checkpoint.status())) {
         spdlog::warn("The checkpoint of range {:016x} is lost: {}", range,
                      std::string(checkpoint.status().message()));
@@ -150,7 +152,7 @@ class DiskEngine final : public Engine {
     if (sets.empty() || sets.back() != files) sets.push_back(files);
   }
 
-  absl::StatusOr<Checkpoint> Load(RangeId range) {
+  absl::StatusOr<Checkpoint> Load(RangeId range, absl::Status& refusal) {
     const absl::StatusOr<io::TwinFile> file = LoadCheckpointFile(folder_.disk, range);
     WEIR_TRY(file.status());
     Reader reader(file->contents);
@@ -160,6 +162,9 @@ class DiskEngine final : public Engine {
     if (!Decode(reader.rest(), checkpoint.note))
       return absl::DataLossError("Its note is malformed");
     auto files = Assemble(*listing, [this](const FileRef& ref) { return OpenFile(ref); });
+    if (!files.ok() && folder_.options.check_note) {
+      refusal = folder_.options.check_note(range, checkpoint.note, listing->bounds);
+    }
     WEIR_TRY(files.status());
     checkpoint.files = *std::move(files);
     if (file->damaged || file->uneven) uneven_[range] = file->contents;

@@ -56,6 +56,9 @@ class Engine {
     std::vector<RangeId> expected;
     // Otherwise Open() leaves that to a call of Tidy().
     bool tidies = true;
+    // For a checkpoint that is lost for its files' sake, as a later start may find it usable. An
+    // error fails Open().
+    std::function<absl::Status(RangeId, std::string_view note, const Bounds&)> check_note;
   };
 
   struct Recovered {

@@ -50,7 +50,7 @@ TEST(Findings, AWriteThatIsLoggedTwiceKeepsItsFirstOutcome) {
 }
 
 TEST(Findings, AScanOfKeysOutOfOrderEnds) {
-  StoredNode node(Edited("sorted-0000000000000003", "\2c", "\2A"));
+  StoredNode node(Edited("sorted-0000000000000001", "\2c", "\2A"));
   EXPECT_THAT(node.Read(kSampleRange).status().ToString(), HasSubstr("out of order"));
 }
 

@@ -19,18 +19,36 @@ Counter losses("weir_replica_losses_noticed_total",
                "Starts that found that the node may have lost something");
 Counter resumptions("weir_replica_resumptions_total", "Starts that resumed from a clean stop");
 
+absl::StatusOr<std::pair<CheckpointNote, std::optional<log::RangeState>>> ParseNote(
+    RangeId range, std::string_view encoded, const Bounds& bounds) {
+  const std::string what = fmt::format("the checkpoint of range {:016x}", range);
+  WEIR_TRY(CheckLeadingVersion(what + ": its note", encoded, CheckpointNote::kVersionMin,
+                               CheckpointNote::kVersion));
+  CheckpointNote note;
+  if (!Decode(encoded, note)) return absl::DataLossError(what + " is malformed");
+  WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersionMin,
+                               log::RangeState::kVersion));
+  std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
+  if (state ? state->range.id != range || state->range.bounds != bounds : !note.state.empty()) {
+    return absl::DataLossError(what + " is malformed, or is another range's");
+  }
+  return std::pair(note, std::move(state));
+}
+
 // Returns the highest journal offset that a checkpoint names.
 absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile::Record& stored) {
   const Environment& environment = node.environment;
   std::vector<RangeId> expected(stored.ranges.begin(), stored.ranges.end());
   expected.insert(expected.end(), stored.lost_ranges.begin(), stored.lost_ranges.end());
   std::vector<store::Engine::Recovered> recovered;
-  auto engine = store::Engine::Open(node.files_disk, environment.arena, environment.flushers,
-                                    {.file_size = node.options.memtable_size,
-                                     .on_damage = [&node] { node.wake_job_scheduler(); },
-                                     .expected = std::move(expected),
-                                     .tidies = false},
-                                    recovered);
+  auto engine = store::Engine::Open(
+      node.files_disk, environment.arena, environment.flushers,
+      {.file_size = node.options.memtable_size,
+       .on_damage = [&node] { node.wake_job_scheduler(); },
+       .expected = std::move(expected),
+       .tidies = false,
+       .check_note = [](auto&&... parts) { return ParseNote(parts...).status(); }},
+      recovered);
   WEIR_TRY(engine.status());
   node.engine = std::move(*engine);
   WEIR_TRY(node.mark_archive.Load());
@@ -40,18 +58,9 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
   }
   for (const RangeId range : node.engine->LostRanges()) node.mark_archive.Erase(range);
   for (auto& [range, checkpoint] : recovered) {
-    const std::string what = fmt::format("the checkpoint of range {:016x}", range);
-    WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersionMin,
-                                 CheckpointNote::kVersion));
-    CheckpointNote note;
-    if (!Decode(checkpoint.note, note)) return absl::DataLossError(what + " is malformed");
-    WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersionMin,
-                                 log::RangeState::kVersion));
-    std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
-    if (state ? state->range.id != range || state->range.bounds != checkpoint.files->bounds
-              : !note.state.empty()) {
-      return absl::DataLossError(what + " is malformed, or is another range's");
-    }
+    auto parsed = ParseNote(range, checkpoint.note, checkpoint.files->bounds);
+    WEIR_TRY(parsed.status());
+    auto& [note, state] = *parsed;
     highest = std::max(highest, note.replay_from);
     node.receipts.OnRestored(range, note.replay_from);
     if (const auto entry = node.mark_archive.Find(range)) {
