@@ -6,6 +6,7 @@ from unittest import mock
 
 from preload import preload
 from test_fencing import ask, connect, frozen
+from waiting import wait_until
 
 
 def test_a_first_write_outlasts_a_fail_over_whatever_the_clocks(new_cluster, tmp_path):
@@ -19,7 +20,7 @@ def test_a_first_write_outlasts_a_fail_over_whatever_the_clocks(new_cluster, tmp
     time.sleep(10)  # Then the owner's next write may raise the range's horizon.
     cluster.patient().set("trip", "requested")
     with connect(cluster, "proxy-0") as client:
-        assert ask(client, b"EXISTS", b"trip") == ":1"
+        wait_until(lambda: ask(client, b"EXISTS", b"trip") == ":1")
         with frozen(cluster, "compute-1"):
             reply = ask(client, b"SET", b"trip", b"started")
-    assert not reply.startswith("-UNKNOWN"), reply
+    assert reply.startswith(("+OK", "-BUSY")), reply

@@ -73,7 +73,7 @@ def test_without_the_third_copy_and_etcd_an_owner_that_stalls_keeps_its_range(ne
     cluster = new_cluster
     cluster.up(compute_args="--lease-timeout=3s")
     cluster.patient().set("key", "old")
-    owner = owner_of(cluster.status(), b"key")
+    owner = wait_until(lambda: owner_of(cluster.status(), b"key"))
     cluster.kill("etcd-0")
     cluster.kill("memory-2")
     wait_until(lambda: refusal(cluster).startswith("BUSY"))

@@ -169,10 +169,12 @@ class Crashes(Faults):
         with self._frozen(first):
             self._traffic.wait_for_service()
         if self._ack == "disk":
+            self._kill_at_once(compute)
+            self._traffic.wait_for_service()
             self._kill_at_once(memory)
             self._wait_for_some_reads()
-            self._cluster.start("etcd-0")
-            self._cluster.start(memory)
+            for name in ("etcd-0", compute, memory):
+                self._cluster.start(name)
             self._cluster.wait_healthy()
             self._kill_at_once("etcd-0")
         self._kill_at_once(compute, memory)
