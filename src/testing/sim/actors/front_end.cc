@@ -17,11 +17,15 @@ void FrontEnd::Stamp() {
 }
 
 void FrontEnd::Ask(lease::LeasePeriods::Urgency urgency) {
-  witnesses_.Ask(urgency, [this, when = world_.now()](const auto& witness, const auto& reading,
-                                                      const auto& contact) {
+  const lease::LeasePeriod asked_in = lease_periods_.current();
+  witnesses_.Ask(urgency, [this, asked_in, when = world_.now()](
+                              const auto& witness, const auto& reading, const auto& contact) {
     lease_periods_.OnReading(witness, reading);
     lease_periods_.OnContact(contact);
-    if (lease_periods_.confirmed() >= reading.asked)
+    // A question from before the lease period rules out no pause in it.
+    const bool is_current =
+        asked_in != lease::kNoLeasePeriod && asked_in == lease_periods_.current();
+    if (is_current && lease_periods_.confirmed() >= reading.asked)
       answered_question_ = std::max(answered_question_, when);
     *last_answer_ = world_.now();
     world_.After(length_, [last = last_answer_, heard = world_.now(), tell = on_silence_] {
