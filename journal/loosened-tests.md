@@ -10,7 +10,7 @@ An independent reviewer (a model), who wrote none of these changes, asked two th
 | 6f85883 | A purge need not end in a seed that may open snapshots. | It was too broad, and has been undone. The simulator now closes the snapshots and demands an end. | Seeds that may damage a file are still excused. The simulated planner would have to free a lost checkpoint's files. |
 | 49eaf95 | Standbys may take a range 6 times in 10 s of stalls, where it was 2. | Not justified: the commit gives no reason. With 2, 3 and 6 nodes I counted 0, 0 and 3 take-overs. The bound of 2 is back for the first two. **With six nodes it is still 6.** | Standbys that stay patient for longer, or share what they have learnt. I did not trace the three. |
 | 4633bdd | The auditor accepts a buried copy that missed a split. Two rules are marked `out_of_reach`. | The auditor's exception is sound: it holds only if the upper part does not count on that node. But **no test guards** `bury-applies` or `free-after-commit`. | A scenario for each. It must get past the later check of three copies, which hides both rules from the seeds. |
-| ae03c6e | The check of a recovery ignores the unapplied end of a log of an older epoch. | The old check was wrong, as it failed a right recovery. The new one is looser than needed: it also ignores records that the later epoch kept. | Nothing of the system, as far as known. The check should read such a log up to where it parts from the latest history. |
+| ae03c6e | The check of a recovery ignored the unapplied end of a log of an older epoch. | The old check was wrong, as it failed a right recovery. The new one also ignored records that the later epoch kept. It is strict again: since 230fb51b it reads such a log up to where it parts from the latest history. | Nothing. |
 | 1871443 | Sanitizer builds read 12 large values, not 140. | Acceptable. The release build still reads 140, and the fault near it was [fixed](choosing-a-replica.md). | A read's second would have to count from its last progress. |
 
 ## The changes against stalls
@@ -35,7 +35,7 @@ No successor refused an `EXEC` by a real fence, so that one is back as `test_res
 ## Known issues that had no test
 
 Four now have one that is expected to fail: a late deadline, a disputed key's `DEL`, a refill amid take-overs, and an `MGET` on a slow link. Each passed once with its trigger left out.
-In 20 runs, half of them with stalls, the refill showed its bug 12 times, and the others always.
+In 20 runs, half of them with stalls, the refill showed its bug 12 times, and the others always. The refill has since been [fixed](bug-a-refill-starts-again-at-each-take-over.md).
 
 ## The changes for 0.4.0
 
@@ -43,12 +43,12 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 
 | Test | Verdict |
 | --- | --- |
-| `fail_over_without_etcd` | Outdated, as two copies now need etcd. Under `--ack disk` it is **looser than needed**: a sleep of 1 s checks no read, and the two nodes no longer die together. `--ack memory` keeps the old fault. |
+| `fail_over_without_etcd` | Outdated, as two copies now need etcd. Under `--ack disk` it was **looser than needed**: a sleep of 1 s checked no read, and the two nodes no longer died together. Both are back in 0.4.1. The reads need not be of all ranges, as one may be changing hands. `--ack memory` keeps the old fault. |
 | The replaced node in `test_etcd.py` | Outdated only under `--ack disk`. The old demand is back for `--ack memory`. Both have a long lease, since a take-over after a stall would wait for etcd. Each passed 20 runs. |
-| The simulator's excuse for `BUSY` under wrong clocks | An excuse is needed, but this one was **too broad**. Any clock fault turned it on for good, even a jump of 1 ms. It now needs the servers' clocks to have been 2 s apart for a write, and 100 ms for a read. |
+| The simulator's excuse for `BUSY` under wrong clocks | An excuse is needed, but this one was **too broad**. Any clock fault turned it on for good, even a jump of 1 ms. It now needs the servers' clocks to have been 2 s apart for a write, and 100 ms for a read. It has [a second reason](#the-changes-for-041) too. |
 | `AKeyExpiresOnTimeWhicheverOneClockIsWrong` | Outdated for a wrong replica, whose refusal has its own test. But **one case was dropped**: a write with a wrong owner while a replica is away. The case is back, at both levels. At level 2 a slow owner did make the first key late, which is [fixed](bug-a-late-deadline-stays.md#three-more-ways). |
 | The other changes in `expiry_test.cc` and `expiry_across_ranges_test.cc` | The old ones demanded the bugs. Stricter now. |
-| `FrontEnd::settled` | Sound. It waits for a state, and excuses no call. |
+| `FrontEnd::settled` | Sound. It waits for a state, and excuses no call. But that state [could come too soon](bug-a-simulated-proxy-heals-too-soon.md). |
 | `AWitnessMayRestartWithAnotherClock` | Outdated. The checks are the same with a second witness, and the only witness's restart has its own test. |
 | Two late orders in `recoveries_test.cc`, `comparisons_test.cc`, `FencedWrites`, `test_folders.py`, `losses.py` | Only the setup changed. The first two no longer show a join beside a stopped node that is not declared lost. |
 | The recovery tests that moved | Stricter: the rival must be refused, and the old check follows a merge. The partition now makes sure that the spare is known, and the other case is an expected failure. |
@@ -57,7 +57,7 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 | Two old disks, from `test_open_folders.py` | It keeps etcd running, and demands that the range closes. The case without etcd must refuse the write. |
 | Two wrong clocks, from `test_open_expiry.py` | It read the key before the owner had to have seen both clocks. It now reads it again afterwards, and passed 20 runs. |
 | The other former open bugs, the feed's extra `expire`, the model, `rules.toml`, the module tests | As strict or stricter. |
-| `test_a_new_cluster_is_not_upgrading` | It still catches a cluster that begins at level 1. But its wait steps round [what is left](bug-a-new-cluster-says-that-it-is-upgrading.md) of the bug, and allows 60 s for what should take one. |
+| `test_a_new_cluster_is_not_upgrading` | It still catches a cluster that begins at level 1. Its wait stepped round [a second cause](bug-a-new-cluster-says-that-it-is-upgrading.md) of the bug. That is fixed, and the wait is gone. |
 
 ### A stricter form that failed
 
@@ -74,3 +74,28 @@ Another independent reviewer (a model) read these.
 | The cut-off majority in `test_open_recover.py` | It once failed to show its bug, and was then marked as a race. **That was looser.** The mark is strict again, and the cluster has one lane until the cut, so that the owner stays. |
 | The cut-off standby in `test_partial_links.py` | Its lease of 2 s is looser. The default lease now has a test that may fail. |
 | Six scenarios of expiry that first go to level 2 | Five were outdated. The sixth stepped round a loss at level 1, which now has a scenario that is expected to fail. |
+
+## The changes for 0.4.1
+
+Another independent reviewer (a model) read those from 9c2500f7 to fa066861. No check for a lost write or a wrong value became looser. Two checks of availability did, and both are tighter again.
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's excuse for a life that lacks a witness (b3e932b5) | An excuse is needed, as that `BUSY` is [the cost of a fix](bug-one-absent-node-stops-expiry.md). But it was **too broad**: two late starts turned it on for good, while the manual ends it with the node's return. It now ends when the cluster heals. Before that it still does not ask whether a node is away. |
+| Its excuse for wrong clocks (86d12eb0) | Stricter. It still goes by the widest error of the whole run, and counts a single wrong clock. |
+| The check of a recovery (230fb51b) | Stricter. |
+| `fail_over_without_etcd` | Stricter in its reads and its double kill. But under `--ack disk` **one case was dropped**: service after a compute node's death while etcd is away. It is back, and the fault passed 20 runs. |
+| `old_retries_size_max = 0` in `retries_test.cc` and in four seeds of five | Sound. Such small tables would otherwise forget nothing. The default has `stale_numbers_test.cc` and the other seeds. |
+| `AFencesTailHoldsNoSplit`, `ATakeOverDoesWithoutTheOnlyHolderOfItsLogIfThatFreezes` | Only the setup changed, as a split now waits for its replicas. Each still asserts that the split's record is there. |
+| `SilentOwner` | The old fixture wiped the marks even where a test's name said that etcd kept them. Now each of the two signs of a loss is tested alone. The old open case passes, and two narrower ones are expected to fail. |
+| `recover_during_a_partition` | Stricter: the recovery must first be refused, and the old checks follow. Its open case stays strict. |
+| `ExpiryCatchesUpWithAStopThoughOneNodeStaysAway`, `ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey` | The old ones demanded `OK` for a life that was not kept. They now demand `BUSY`, and go on with a longer life. |
+| `OpenBugThreeNodesThatStartWithWrongClocksExpireKeys`, and the new nodes at a wiped etcd | Each takes a further fault now. The old trigger has a test that must pass. |
+| `test_open_refills.py` | Deleted with its bug. A scenario has the same fault, and no race. |
+| A node that loses large packets, in `test_open_standbys.py` | Rewritten for what is left of the bug. The fix has a strict test of an operator's move. **No process test shows that the planner's moves stop too.** |
+| The slow client's first write, from `test_open_fence.py` | It must pass now. It accepted any reply but `UNKNOWN`, and now only `OK` or `BUSY`. |
+| Four open bugs that are marked as races: two of the feed's copies, two of standbys | Such a test cannot fail by keeping its promise, so it would not tell of a fix. Each showed its bug in 3 runs of 3. |
+| `test_stalled_owner.py`, `test_a_new_cluster_is_not_upgrading`, `watch_test.cc`, the other changes in `expiry_test.cc` | Stricter. |
+| `stays_closed_test.cc`, `stopped_clocks_test.cc`, `findings_test.cc`, the golden files, the model, `rules.toml` | As strict. |
+
+I ran most of the new process tests 3 to 20 times while their nodes were stalled for 50 to 300 ms, and none failed. I ran none under a sanitizer.
