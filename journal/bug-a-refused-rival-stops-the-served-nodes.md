@@ -1,11 +1,14 @@
-# A refused rival could stop the served nodes after another loss of etcd
+# A refused rival can stop the served nodes after another loss of etcd (open)
 
 **Found by** an independent tester (a model), as a lead from the code. A developer (a model) showed it in a module test.
 
-**Cause.** A node of a rival history is refused, and its supervisor starts it again and again. If etcd came back empty, that node wrote its lineage at once, while a running node calls only every 4 s. All running nodes then found that they were the rivals, and stopped.
+**Cause.** A node of a rival history is refused, and its supervisor starts it again and again. If etcd comes back empty, that node writes its lineage at once, while a running node calls only every 4 s. All running nodes then find that they are the rivals, and stop. No data is changed.
 
-**Fix.** A node that starts with a recovery that etcd lacks first waits 6 s, as one on an empty folder does.
+**A fix that was undone.** A node that started with a recovery that etcd lacked first waited 6 s. An independent tester (a model), on that fix, found two worse bugs in it:
 
-**Cost.** If a cluster has been through a recovery, the first start after etcd's loss takes 6 s longer.
+- Nodes that the recovery had given up did not wait. They served old values meanwhile, and acknowledged writes that were then dropped: 61, 91 and 65 of each in three runs.
+- The wait used up the time in which an old cluster displaces a new, empty one.
 
-**Test.** `ARivalThatStartsLeavesAWipedEtcdToTheRunningNodes`.
+So the node that knows of a recovery must be quick, and a rival is just such a node.
+
+**Test.** `ANodeThatStartsBringsItsRecoveryToAnEmptyEtcdAtOnce` fails with the wait. The open bug has no test of its own. `test_open_histories.py` shows the same stop after a restore of etcd.

@@ -11,3 +11,5 @@ The simulator should have waited for it. But `FrontEnd::settled` took the answer
 **Fix.** Only a question from the present lease period counts. No call is excused, and the product is unchanged.
 
 **Test.** That seed failed without the fix and passed with it. Later changes may give it another run.
+
+A developer (a model) who did not write the change has read it. It only waits for a stricter state, and excuses no call.

@@ -11,4 +11,14 @@ Each bug's file has its own cost. This one compares whole builds.
 
 No difference shows, but these runs could not have shown one of under a quarter.
 
-0.4.0 is not yet timed in this way. Its writes [wait for the third copy](bug-two-disks-that-go-back-lose-writes.md#cost), so it is slower.
+A later comparison ran in the same way on a quiet host.
+
+| | 9efa86a, before the fixes | fa066861, which is 0.4.1 but for a few small fixes |
+| --- | --- | --- |
+| Thousand writes a second | 788, 828, 837 | 695, 741, 717 |
+| The median write, in ms | 4.9, 4.7, 4.6 | 5.6, 5.2, 5.4 |
+| Its 99th percentile | 10.1, 8.9, 9.0 | 11.3, 12.9, 10.9 |
+| The worst | 37, 24, 26 | 31, 40, 33 |
+| The nodes' CPU seconds for a million | 9.9, 8.6, 8.7 | 10.1, 9.4, 9.6 |
+
+So the fixes cost about 13% of the peak, and a tenth more CPU. The likely cause is that writes [wait for the third copy](bug-two-disks-that-go-back-lose-writes.md#cost). This load uses the C++ client, so it leaves out what the Redis ports pay for the fence.

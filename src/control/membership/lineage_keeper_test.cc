@@ -19,7 +19,6 @@ struct LineageTest : testing::Test {
     return {.etcd_endpoints = server.endpoints(),
             .member = {.name = "m", .role = Role::kMemory, .address = "m:1", .known_level = 2},
             .cluster_id = "id",
-            .founding_pause = 0s,
             .lineage = std::move(lineage)};
   }
   std::string Join(Lineage lineage) const {
@@ -68,14 +67,13 @@ TEST_F(LineageTest, TheWordToMergeHoldsOnlyForTheStart) {
   EXPECT_EQ(Stored(), Lineage{kThird});
 }
 
-TEST_F(LineageTest, ARivalThatStartsLeavesAWipedEtcdToTheRunningNodes) {
+// Given-up nodes do not wait either, and would serve meanwhile.
+TEST_F(LineageTest, ANodeThatStartsBringsItsRecoveryToAnEmptyEtcdAtOnce) {
   Membership::Options options = Node({kFirst});
-  options.member = {.name = "n", .role = Role::kMemory, .address = "n:1", .known_level = 2};
-  const auto running = Membership::Join(options).value();
-  server.RestartEmpty();
-  options = Node({kSecond});
-  options.founding_pause = 1min;
-  EXPECT_THAT(Membership::Join(options).status().ToString(), HasSubstr("rival histories"));
+  options.founding_pause = 30s;
+  const Instant began = Now();
+  ASSERT_TRUE(Membership::Join(options).ok());
+  EXPECT_LT(Now() - began, options.founding_pause);
   EXPECT_EQ(Stored(), Lineage{kFirst});
 }
 

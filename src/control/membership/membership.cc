@@ -106,7 +106,6 @@ absl::Status Membership::Leave() {
 
 absl::Status Membership::Register() {
   if (lease_ == 0 && options_.holds_ranges) WEIR_TRY(DisplaceClusterWithoutRange());
-  if (lease_ == 0 && !options_.may_merge) WEIR_TRY(LetRunningNodesRestoreLineage());
   WEIR_TRY(Enrol());
   if (options_.member.role == Role::kMemory) {
     if (options_.cluster_id.empty()) WEIR_TRY(FoundUnlessAnotherDoes());
@@ -177,24 +176,6 @@ absl::Status Membership::DisplaceClusterWithoutRange() {
         Printable(other->id));
   }
   return replaced.status();
-}
-
-absl::Status Membership::LetRunningNodesRestoreLineage() {
-  const Lineage& own = options_.lineage;
-  if (own.empty()) return absl::OkStatus();
-  for (std::optional<Instant> end; !end || Now() < *end; SleepOpenToSignals()) {
-    const absl::StatusOr<ClusterState> state = ReadState(etcd_, kClusterKey);
-    WEIR_TRY(state.status());
-    const ClusterRecord record = state->record.value_or(ClusterRecord());
-    const bool is_foreign = !record.id.empty() && record.id != options_.cluster_id;
-    if (is_foreign || AreRivals(own, record.lineage) || std::ranges::includes(record.lineage, own))
-      break;
-    if (end) continue;
-    end = Now() + options_.founding_pause;
-    spdlog::info("etcd has lost a recovery; waiting {} for any running nodes to call",
-                 FormatDuration(options_.founding_pause));
-  }
-  return absl::OkStatus();
 }
 
 absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {

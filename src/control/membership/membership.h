@@ -37,8 +37,7 @@ class Membership {
     // How long to keep trying while etcd is out of reach, or full and getting no emptier.
     Duration patience = 10s;
     // How long etcd must hold no cluster before a memory node founds one. It may have lost a
-    // cluster whose nodes still run, and they call within this time. A node that brings a recovery
-    // that etcd lacks waits as long, since it may be their rival.
+    // cluster whose nodes still run, and they call within this time.
     Duration founding_pause = 6s;
     uint32_t founding_level = kFirstLevel;
     // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
@@ -80,7 +79,6 @@ class Membership {
   absl::Status Enrol();
   absl::Status FoundUnlessAnotherDoes();
   absl::Status DisplaceClusterWithoutRange();
-  absl::Status LetRunningNodesRestoreLineage();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
   absl::Status CheckLevel(uint32_t level) const;
   absl::Status RestoreLevel();
