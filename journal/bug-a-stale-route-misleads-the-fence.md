@@ -15,6 +15,9 @@ A dead node takes nothing back. So a silent node's set counts only while all its
 A freed copy named no set. So a node was still misled if two copies moved and were freed while it heard nobody, and it then reached only the old nodes. A developer (a model) reproduced that in the simulator too.
 A memory node now also names the last sets of its freed copies, with their ages. A compute node counts those that went while it heard neither that node nor all quorums, until a quorum of each has answered or etcd has told it the routes.
 
+That rule took an unbroken lease as proof that nothing was missed. An independent tester (a model), on the fix, fitted a whole move into one lease of 30 s, and a write landed late in 4 runs of 4.
+Now a silence of 500 ms counts, however long the lease is. Nothing changes at the default lease.
+
 **Not chosen.** A version in each route would order them, but would not help the node that has yet to hear of a change.
 To refuse all writes after a gap until etcd answers would need no new field, but would let any stall stop a node while etcd is down.
 
@@ -22,5 +25,6 @@ To refuse all writes after a gap until etcd answers would need no new field, but
 so the fence that follows a recovery may come only then, and the return of such a copy without its peers causes one.
 
 **What remains.** The freed sets are kept in memory, as storing them needs a new level. So the last case is left if the old nodes also restart before the compute node hears them, or run 0.4.0.
+Under a long lease it is also left if both copies move and are freed within 500 ms, or perhaps during a pause that stops the node's clock and is shorter than the lease (both read).
 
-**Tests.** `src/testing/sim/scenarios/abandoned_writes_test.cc` has all three cases, which failed without their fixes, and `OpenBugNoneLandsIfTheirNodesHaveRestartedToo`. `src/protocol/lease/roll_call_test.cc` has the rules for silent nodes and missed sets.
+**Tests.** `src/testing/sim/scenarios/abandoned_writes_test.cc` has all four cases, which failed without their fixes, and `OpenBugNoneLandsIfTheirNodesHaveRestartedToo`. `src/protocol/lease/roll_call_test.cc` has the rules for silent nodes and missed sets.

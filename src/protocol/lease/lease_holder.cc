@@ -21,6 +21,9 @@ constexpr int kPostponedSteps = 4;
 constexpr size_t kEchoesOwedMax = 6;
 // etcd has a range's new set within this time.
 constexpr Duration kRouteDelayMax = 3s;
+// Twice the longest time between roll calls. A longer silence may hide a move, even if the lease
+// outlasts it.
+constexpr Duration kSilenceMax = 500ms;
 constexpr Duration kDialSpacing = 20ms;
 // A node that has only stalled answers on its other connections by then, so they are not reset.
 constexpr Duration kRegainDelay = 20ms;
@@ -384,11 +387,12 @@ void LeaseHolder::NoteMissedSets(Link& link, const wire::Renewed& renewed) {
   const Instant now = loop_.ExactNow();
   const std::optional<uint64_t> last = std::exchange(link.clock, renewed.clock);
   const uint64_t gap = last ? renewed.clock - *last : (now - started_).count();
-  if (gap < static_cast<uint64_t>(LeasePeriods::LengthFor(timeout_).count())) return;
+  const Duration gap_max = std::min(LeasePeriods::LengthFor(timeout_), kSilenceMax);
+  if (gap < static_cast<uint64_t>(gap_max.count())) return;
+  const bool reaches_all = last_contact_.unreached.empty() && last_contact_.at > now - kSilenceMax;
   for (const wire::FreedSet& set : renewed.freed_sets.value) {
     if (set.age >= std::min<uint64_t>(gap, INT64_MAX)) continue;
-    if (last_contact_.unreached.empty() &&
-        lease_periods_.UnbrokenSince(now - Duration(set.age)) != kNoLeasePeriod) {
+    if (reaches_all && lease_periods_.UnbrokenSince(now - Duration(set.age)) != kNoLeasePeriod) {
       continue;
     }
     roll_call_.OnMissed(set.members, now);

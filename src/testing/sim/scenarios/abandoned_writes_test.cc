@@ -15,7 +15,17 @@ constexpr size_t kMemoryCount = 5;
 // The range is at compute-0. The proxy's only witness is compute-1.
 class Stage {
  public:
-  Stage() {
+  // The proxy's own lease is short in any case.
+  explicit Stage(Duration lease_timeout = 20ms)
+      : scene_(Settings{
+            .compute_count = 2,
+            .compute_lanes = 1,
+            .memory_count = kMemoryCount,
+            .memory_lanes = 1,
+            .lease_timeout = lease_timeout,
+            .owner = {.ack_disk = true},
+            .replica = {.ack_disk = true, .memtable_size = 16 * kKiB, .journal_size = kMiB},
+            .arena = {.budget = kMiB, .log_budget = 512 * kKiB, .poison = true}}) {
     scene_.StartCompute(1);
     scene_.compute(1).directory()->Learn(scene_.first);
     front_end_.Watch(lane_);
@@ -113,7 +123,7 @@ class Stage {
     });
   }
 
-  Scene scene_{kMemoryCount, /*ack_disk=*/true, /*compute_count=*/2};
+  Scene scene_;
   Network& network_ = scene_.network();
   Host host_{"proxy", network_.world(), network_.physics()};
   Process process_{network_, host_};
@@ -158,6 +168,15 @@ TEST_F(AbandonedWrites, NoneLandsThroughANodeThatReachesOnlyFreedCopies) {
   for (const unsigned heard : {0b00U, 0b01U, 0b10U, 0b11U}) {
     SCOPED_TRACE(fmt::format("it heard {:02b}", heard));
     Stage stage;
+    stage.MoveTwoCopiesUnseen(heard);
+    stage.AbandonAWrite();
+  }
+}
+
+TEST_F(AbandonedWrites, NorIfItsLeaseOutlastsTheMove) {
+  for (const unsigned heard : {0b00U, 0b01U, 0b10U, 0b11U}) {
+    SCOPED_TRACE(fmt::format("it heard {:02b}", heard));
+    Stage stage(30s);
     stage.MoveTwoCopiesUnseen(heard);
     stage.AbandonAWrite();
   }
