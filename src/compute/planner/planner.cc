@@ -83,7 +83,8 @@ bool IsOrphan(const ClusterState& state, const Survey& survey, const RangeView& 
 }
 
 bool LacksCopy(const RangeView& view) {
-  return view.served == nullptr || view.served->caught_up.size() < kReplicaCount;
+  const size_t wanted = std::max<size_t>(view.route.range.replicas.size(), kReplicaCount);
+  return view.served == nullptr || view.served->caught_up.size() < wanted;
 }
 
 // Of the moves by calmer rates, those off a lane that the present rates would relieve too.

@@ -118,6 +118,20 @@ TEST(Planner, MovesNoRangeThatLacksACopyWhileAnotherCopyIsOutOfTouchWithEtcd) {
   EXPECT_EQ(trial.CountByNode()["c1"], 2);
 }
 
+TEST(Planner, NorOneThatHasAFourthMemberBesideTheAbsentOne) {
+  Trial trial(2, 1);
+  trial.Form(4);
+  trial.Add({"m3", Role::kMemory});
+  for (auto& [start, range] : trial.ranges) range.route.range.replicas.emplace_back("m3");
+  trial.silent = trial.lagging = {"m2"};
+  trial.state.leases.erase("m0");
+  trial.Run(10s);
+  EXPECT_EQ(trial.take_count, 0);
+  trial.state.leases["m0"] = 1;
+  trial.Run(10s);
+  EXPECT_EQ(trial.CountByNode()["c1"], 2);
+}
+
 TEST(Planner, WithoutEtcdSplitsOnlyRangesThatHaveThreeCopies) {
   for (const uint64_t bytes : {uint64_t{0}, 2 * kRangeSize}) {
     Trial trial(2, 1);

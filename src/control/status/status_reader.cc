@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/base/lists.h"
 #include "control/admin/feed_handover.h"
 #include "control/etcd/etcd_maintenance.h"
 #include "control/etcd/registry.h"
@@ -34,6 +35,22 @@ bool NeedsMarks(const RangeStatus& range) {
   const size_t member_count = range.route.range.replicas.size();
   return range.serving &&
          range.caught_up.size() < std::max<size_t>(member_count, wire::kReplicaCount);
+}
+
+// A range that is closed has no owner to say which copies are caught up.
+bool NeedsMarksOf(const std::string& name, const RangeStatus& range, const ClusterStatus& status) {
+  if (range.serving) return NeedsMarks(range) && Has(range.caught_up, name);
+  const std::vector<std::string>& members = range.route.range.replicas;
+  const auto is_absent_member = [&](const NodeStatus& node) {
+    return !node.up && Has(members, node.member.name);
+  };
+  return Has(members, name) && std::ranges::count_if(status.nodes, is_absent_member) == 1;
+}
+
+// Under --ack memory one mark covers a node's whole run, but the node may have yet to leave it.
+std::string CaveatOnMarks(const ClusterStatus& status) {
+  if (status.record.ack_disk) return "";
+  return ", but only if a copy has yet to leave its first mark in etcd since its start";
 }
 
 void AddOwedFeedLogs(Console& console, ClusterStatus& status) {
@@ -108,12 +125,14 @@ void StatusReader::AddNodesWithoutEtcd(ClusterStatus& status) {
        "if this lasts, their logs say why; check their --etcd-cert-file and the network"});
   for (const std::string& name : names) {
     const auto needs_its_marks = [&](const RangeStatus& range) {
-      return NeedsMarks(range) && std::ranges::count(range.caught_up, name) > 0;
+      return NeedsMarksOf(name, range, status);
     };
     if (std::ranges::none_of(status.ranges, needs_its_marks)) continue;
     status.problems.insert(status.problems.begin(),
-                           {name + " is not in touch with etcd, so its ranges that lack a copy "
-                                   "take no writes and get no new copy",
+                           {name +
+                                " is not in touch with etcd, so its ranges that lack a copy "
+                                "take no writes and get no new copy" +
+                                CaveatOnMarks(status),
                             "check its --etcd-cert-file and its way to etcd; waiting does not mend "
                             "it, and do not restart it"});
   }
@@ -135,7 +154,7 @@ void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {
   std::string cause = CauseOf(etcd);
   if (TroubleOf(etcd) != EtcdTrouble::kNearlyFull &&
       std::ranges::any_of(status.ranges, NeedsMarks)) {
-    cause += "; without it, ranges that lack a copy take no writes";
+    cause += "; without it, ranges that lack a copy take no writes" + CaveatOnMarks(status);
   }
   problems.insert(place, {std::move(cause), remedy.empty() ? "start etcd" : remedy});
 }
