@@ -1,6 +1,6 @@
 # One read carried a wrong time into another range, and erased its keys
 
-**Status: fixed.** A read now makes a key early by no more than the clocks have been wrong, as [two wrong clocks](bug-two-wrong-clocks-harm-later-keys.md) do without it.
+**Status: fixed, at a cost that is an open bug.** A read now makes a key early by no more than the clocks have been wrong, as [two wrong clocks](bug-two-wrong-clocks-harm-later-keys.md) do without it.
 
 **Found by** an independent tester (a model), on the fixes to the core.
 
@@ -21,6 +21,11 @@ One that started later bears out a step as long as it has run, short of its own 
 **Cost.** If all of a range's replicas have stopped and one stays away, it may lag behind another range by more than its nodes have run. A read that would show the difference then gets `BUSY`, even with right clocks.
 That lasts until the range has closed its gap or the node is back, unless the owner's lane knows a memory node that ran through the stop.
 Some such refusal cannot be avoided. A range that gets its first deadline after a stop looks the same to everybody as one that gets it after two machines have started ahead.
+
+**Open: right clocks get `BUSY` for minutes.** An independent tester (a model), on this fix, stopped all nodes cleanly and started all but one memory node. `RANGE`, `SCAN`, `DBSIZE`, `SNAPSHOT OPEN` and some `MGET`s then waited 2 s and got `BUSY`, where 0.4.0 answers at once. No answer was wrong.
+That lasted 55 s after a stop of 60 s, and 80 s after a stop of 5 s that followed 80 idle seconds. With a fourth memory node it ended after `--replace-after`. Otherwise it lasts as long as the stop plus the age of the range's logged time, which is up to ten minutes.
+One range has the true time, as all its replicas are back or it got its first deadline after the start. `BorneOutBy` stops short of a node's start, so the range that lags can believe no such time.
+No further fix was tried. To pass the start is the third failed attempt above, which erased a key, and so the refusal stays. `OpenBugRightClocksStopNoReadOfARangeThatGotItsFirstDeadlineAfterAStop` shows it.
 
 **What remains** (read). A step is logged, so the next owner starts from it, and closes its gap that much sooner. To use that, a range must have a wrong time that is smaller than the error of the clocks.
 

@@ -22,6 +22,17 @@ To hold every request would be simpler, but would add a round trip to all reads.
 **Cost.** One more round trip for a Redis write whose group was used, or whose lane served a scan, since the last reading, which is up to 22 ms old. Likewise for a request that meets such a write under way. Clusters with only C++ clients hold nothing.
 For the ledger through the Redis port at 30,000 writes a second, the median write went from 3.5 to 3.8 ms, and the nodes used a fifth more CPU. At 2,000 no cost showed. Those are single runs on a shared machine.
 That round trip is the slowest watcher's, not the second's, and takes 10 ms longer when a watcher has just fallen silent. Through a proxy at 10,000 writes a second on a crowded machine, the median write did not rise. The 99th percentile was 56, 30 and 24 ms in three runs, against 39, 29 and 24 with 0.4.0.
+Those nodes were equally near. An independent tester (a model), on the fix, delayed one of three memory nodes, while three clients each set their own key in a loop. Each client's writes in 3 s:
+
+| Round trip to that node | 0.4.1 | 0.4.0 |
+| --- | --- | --- |
+| 0 | 2,860; 1,510 | 3,040; 1,350 |
+| 4 ms | 540; 480 | 2,670; 1,500 |
+| 8 ms | 350; 340 | 2,300; 1,680 |
+| 16 ms (one run) | 2,430 | 2,250 |
+
+So one node that is 4 to 8 ms away slows such writes three to seven times, and one that is further away does not. `LeasePeriods::AgreedOf` waits at every reading for a watcher that is under 10 ms behind. Two near zones and one a few milliseconds away pay that all the time.
+
 A proxy that loses all its witnesses at once is fenced some 50 ms later, however soon it finds others.
 
 **What remains.** Two memory nodes that are paused with the compute node still hide the pause if the third watcher is paused too, or is over 10 ms later than they are. The node then sees just what it sees when that one has died and nobody was paused: a Redis client's request carries no clock. It must serve in that case, so a longer wait would only move the bound.

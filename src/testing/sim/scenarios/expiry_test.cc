@@ -366,6 +366,36 @@ TEST_F(Scenario, RangesThatLagByDifferentGapsAreReadTogetherOnceTheirNodesHaveRu
   EXPECT_EQ(row_count, 0);
 }
 
+// journal/bug-a-read-spreads-a-wrong-time.md
+TEST_F(Scenario, OpenBugRightClocksStopNoReadOfARangeThatGotItsFirstDeadlineAfterAStop) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  const Route lower = scene.Call(wire::Confirm{"a"}).value();
+  ASSERT_EQ(scene.Write({Expiring("a", "v", 45s)}), Code::kOk);
+  scene.Pass(100ms);
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  scene.Pass(1min);
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(lower) && scene.Take(upper));
+  ASSERT_EQ(scene.Write({Expiring("x", "v", 1h)}), Code::kOk);
+  const auto scan = [&] {
+    std::optional<Code> code;
+    scene.UseClient(0, [&](Store& store) {
+      store.Scan({}, [&](const Status& status, auto /*rows*/) { code = status.code; });
+    });
+    scene.Pass(10s);
+    return code;
+  };
+  const bool is_busy = scan() == Code::kBusy;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_busy), "is_busy");
+  scene.memory(2).Start();
+  scene.Pass(2s);
+  EXPECT_EQ(scan(), Code::kOk);
+}
+
 // An owner of 0.3 logs no time while the replicas restart. Nor does a dead one.
 TEST_F(Scenario, AmidAnUpgradeKeysExpireThoughOneNodeIsAway) {
   Scene scene(3);
