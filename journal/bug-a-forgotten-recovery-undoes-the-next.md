@@ -16,7 +16,7 @@ A memory node that was only cut off could be called before it reaches etcd, so a
 With only that, the range stayed closed in 6 of 8 runs: dials from before the recovery got through once the cut healed. So a compute node also drops its connections to a node without an address.
 
 A recovery from before level 2, or by an older program, is in no lineage. A developer (a model) reproduced that its nodes still undid a later one whose clock read earlier. But its leap is on their disks.
-So a memory node also refuses to start if it has missed the cluster's latest recovery, and yet one of its copies has promised a higher leap.
+So a memory node also refuses to start if it has missed [any recorded recovery](bug-one-more-recovery-lifts-a-refusal.md), and yet one of its copies has promised a higher leap that has no record.
 
 An earlier design gave each range a lineage. That would have changed five formats, and every rule that compares epochs. A node that is kept out as a whole needs none of that.
 

@@ -23,17 +23,23 @@ const char* WinnerOfMerge(const Lineage& own, const Lineage& other) {
   return std::ranges::is_partitioned(unshared, std::not_fn(is_own)) ? "this node's" : "one";
 }
 
-absl::Status RivalryError(const char* winner_of_merge) {
+// A recovery without a record keeps no other node out, and its merge is not recorded either.
+absl::Status RivalryError(const char* winner_of_merge, bool has_record) {
   return absl::FailedPreconditionError(fmt::format(
       "this node and the cluster have rival histories: each has been through a recovery that "
       "the other knows nothing of. No data is changed, and this node may hold the only copy of "
       "some keys. If etcd was restored from a backup, or to keep or dump this node's history, stop "
-      "all nodes, empty etcd, and start this one first. To keep the cluster's, once that is "
+      "all nodes, empty etcd, and {}. To keep the cluster's, once that is "
       "healthy, move this node's folders aside and start it on empty folders. To merge them, dump "
-      "both and create the file {} in its data folder; keys that only one has reopened then lose "
+      "both and create the file {} in {}; keys that only one has reopened then lose "
       "the other's version, even if that is later, and of keys that both have reopened, only {} "
       "version stays",
-      kMergeFile, winner_of_merge));
+      has_record ? "start this one first"
+                 : "start no memory node but the refused ones: their recovery left no record, so "
+                   "the others would be merged with them unasked. To change back, do the same "
+                   "with only the others",
+      kMergeFile, has_record ? "its data folder" : "the data folder of each refused node",
+      winner_of_merge));
 }
 
 }  // namespace
@@ -52,7 +58,7 @@ LineageKeeper::~LineageKeeper() {
 absl::Status LineageKeeper::AddTo(ClusterRecord& record, bool may_merge) const {
   const std::lock_guard lock(mutex_);
   if (AreRivals(lineage_, record.lineage) && !may_merge) {
-    return RivalryError(WinnerOfMerge(lineage_, record.lineage));
+    return RivalryError(WinnerOfMerge(lineage_, record.lineage), /*has_record=*/true);
   }
   record.lineage.insert(lineage_.begin(), lineage_.end());
   if (!lineage_.empty()) record.level = std::max(record.level, kLineageLevel);
@@ -61,10 +67,18 @@ absl::Status LineageKeeper::AddTo(ClusterRecord& record, bool may_merge) const {
 
 absl::Status LineageKeeper::CheckFolders(const Lineage& stored, Epoch highest_promise) const {
   const std::lock_guard lock(mutex_);
-  if (lineage_.empty()) return absl::OkStatus();
-  const RecoveryId& latest = *lineage_.rbegin();
-  const bool is_rival = !stored.contains(latest) && RecoveredBetween(latest.epoch, highest_promise);
-  return is_rival ? RivalryError("this node's") : absl::OkStatus();
+  bool would_undo = false;
+  bool may_be_undone = false;
+  for (const RecoveryId& recovery : lineage_) {
+    const bool is_below = RecoveredBetween(recovery.epoch, highest_promise);
+    const bool is_above = RecoveredBetween(highest_promise, recovery.epoch);
+    if (!is_below && !is_above) return absl::OkStatus();  // The promise has a record.
+    if (stored.contains(recovery)) continue;
+    would_undo |= is_below;
+    may_be_undone |= is_above;
+  }
+  if (!would_undo) return absl::OkStatus();
+  return RivalryError(may_be_undone ? "one" : "this node's", /*has_record=*/false);
 }
 
 void LineageKeeper::Learn(const ClusterRecord& record) {

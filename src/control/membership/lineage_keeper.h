@@ -23,8 +23,8 @@ class LineageKeeper {
 
   // Adds this node's recoveries to the record. Fails if the two are rivals, unless they may merge.
   absl::Status AddTo(ClusterRecord& record, bool may_merge = false) const;
-  // Fails if folders with that lineage have missed the latest recovery, and yet have promised an
-  // epoch above it. They have then been through a rival one that left no record.
+  // Fails if folders with that lineage have missed a recovery, and yet have promised a higher leap
+  // that is no recorded one's. They have then been through a rival one that left no record.
   absl::Status CheckFolders(const Lineage& stored, Epoch highest_promise) const;
   // Of a record that has passed AddTo(), and is stored.
   void Learn(const ClusterRecord& record);

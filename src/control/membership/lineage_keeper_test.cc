@@ -24,6 +24,10 @@ struct LineageTest : testing::Test {
   std::string Join(Lineage lineage) const {
     return Membership::Join(Node(std::move(lineage))).status().ToString();
   }
+  std::string CheckFolders(Lineage clusters, const Lineage& stored, Epoch promise) const {
+    const LineageKeeper keeper(server.endpoints(), "m", std::move(clusters));
+    return keeper.CheckFolders(stored, promise).ToString();
+  }
   void Store(Lineage lineage) {
     const Etcd::Entry record{kClusterKey,
                              ToValue(ClusterRecord{.id = "id", .lineage = std::move(lineage)})};
@@ -52,6 +56,26 @@ TEST_F(LineageTest, TheRefusalSaysWhatEachChoiceGivesUp) {
   EXPECT_LT(refusal.find("If etcd was restored"), refusal.find("empty folders"));
   EXPECT_THAT(refusal, HasSubstr("may hold the only copy of some keys"));
   EXPECT_THAT(refusal, HasSubstr("keys that only one has reopened then lose the other's version"));
+}
+
+TEST_F(LineageTest, ARecoveryWithoutARecordIsARivalOfAnyLowerOneThatItsNodesHaveMissed) {
+  EXPECT_THAT(CheckFolders({kFirst}, {}, kSecond.epoch), HasSubstr("only this node's version"));
+  EXPECT_THAT(CheckFolders({kFirst, kThird}, {}, kSecond.epoch), HasSubstr("only one version"));
+  EXPECT_EQ(CheckFolders({kThird}, {}, kSecond.epoch), "OK");
+  EXPECT_EQ(CheckFolders({kFirst, kThird}, {kFirst}, kSecond.epoch), "OK");
+  EXPECT_EQ(CheckFolders({}, {}, kSecond.epoch), "OK");
+}
+
+TEST_F(LineageTest, APromiseToARecordedRecoveryMakesNoRival) {
+  // A node that follows the first of a merge, and one that could not reach etcd.
+  EXPECT_EQ(CheckFolders({kFirst, kSecond}, {kSecond}, kSecond.epoch + 5), "OK");
+  EXPECT_EQ(CheckFolders({kFirst, kSecond, kThird}, {}, kSecond.epoch + 5), "OK");
+}
+
+TEST_F(LineageTest, TheRefusalWarnsThatARecoveryWithoutARecordKeepsNobodyOut) {
+  const std::string refusal = CheckFolders({kFirst}, {}, kSecond.epoch);
+  EXPECT_THAT(refusal, HasSubstr("start no memory node but the refused ones"));
+  EXPECT_THAT(refusal, HasSubstr("in the data folder of each refused node"));
 }
 
 TEST_F(LineageTest, TheWordToMergeHoldsOnlyForTheStart) {
