@@ -15,7 +15,7 @@
 Without that exception it would refuse the nodes that follow the first of a merge, and one that served two recoveries without reaching etcd.
 The refusal and the manual now give such nodes their own advice: start no other memory node with them, change back with only the others, and create the file on each.
 
-**Wrong guess.** The first advice let the operator change back by starting the others first. But those wait 6 s before they put their record into an empty etcd. Refused nodes that were started 6 s later got in, and the histories merged (1 run).
+**Wrong guess.** The first advice let the operator change back by starting the others first. But that is a race. In the build that was tried, they waited 6 s before they put their record into an empty etcd. Refused nodes that were started 6 s later got in, and the histories merged (1 run).
 Started 15 s later, they were refused, and both histories were whole (2 of 2 runs).
 
 **What stays open.** An operator who starts both histories against that advice still merges them. A recovery without a record also passes if it shares its leap, a second of the clock, with a recorded one.
