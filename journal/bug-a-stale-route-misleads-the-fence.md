@@ -28,3 +28,5 @@ so the fence that follows a recovery may come only then, and the return of such 
 Under a long lease it is also left if both copies move and are freed within 500 ms, or perhaps during a pause that stops the node's clock and is shorter than the lease (both read).
 
 **Tests.** `src/testing/sim/scenarios/abandoned_writes_test.cc` has all four cases, which failed without their fixes, and `OpenBugNoneLandsIfTheirNodesHaveRestartedToo`. `src/protocol/lease/roll_call_test.cc` has the rules for silent nodes and missed sets.
+
+**A slip in the fix.** It subtracted three seconds from the time at which etcd was last heard, which may be the earliest time that there is. The build with UBSan caught the overflow in three scenarios of isolation.

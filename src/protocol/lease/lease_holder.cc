@@ -192,7 +192,8 @@ void LeaseHolder::DoBackgroundTasks() {
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
   }
   CountEchoes();
-  roll_call_.ForgetMissedBefore(directory_.isolation().etcd_heard_at() - kRouteDelayMax);
+  const Instant etcd_heard_at = std::max(directory_.isolation().etcd_heard_at(), Instant());
+  roll_call_.ForgetMissedBefore(etcd_heard_at - kRouteDelayMax);
   WithholdStrandedClaims();
   ChooseWatchers();
   for (auto& [node, link] : links_) {
