@@ -70,7 +70,7 @@ is refused as it is parsed, all replies in one buffer, and the router of a RESP 
 
 A bulk load and an overload look alike on a full socket, and refusing most of a `redis-cli --pipe` would be a bad
 default. They differ at the start: a bulk fills 2 MiB at once, while a paced sender's backlog grows in small pieces.
-That [proved wrong](bug-a-piped-load-is-refused.md).
+That [proved wrong](bugs/a-piped-load-is-refused.md).
 
 RESP still misses the 50 ms bound on the busy machine. CPU-bound, 120% was acknowledged and 41% of refusals were late.
 Storage-bound, 110% and 92%, and in another run 76% and 45%. A refusal waits for the admitted commands before it.

@@ -21,4 +21,4 @@ A later comparison ran in the same way on a quiet host.
 | The worst | 37, 24, 26 | 31, 40, 33 |
 | The nodes' CPU seconds for a million | 9.9, 8.6, 8.7 | 10.1, 9.4, 9.6 |
 
-So the fixes cost about 13% of the peak, and a tenth more CPU. The likely cause is that writes [wait for the third copy](bug-two-disks-that-go-back-lose-writes.md#cost). This load uses the C++ client, so it leaves out what the Redis ports pay for the fence.
+So the fixes cost about 13% of the peak, and a tenth more CPU. The likely cause is that writes [wait for the third copy](bugs/two-disks-that-go-back-lose-writes.md#cost). This load uses the C++ client, so it leaves out what the Redis ports pay for the fence.

@@ -44,4 +44,4 @@ A number below the client's own floor now counts as done. One below the horizon 
 
 ## Its end
 
-Release 0.3.0 took this out again, as it [gave `UNKNOWN` without a fault](bug-cold-deletes-end-unknown.md).
+Release 0.3.0 took this out again, as it [gave `UNKNOWN` without a fault](bugs/cold-deletes-end-unknown.md).

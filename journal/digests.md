@@ -25,7 +25,7 @@ A pass takes a day, and an owner may last for seconds. So the place is a note th
 
 ## Report, or repair
 
-At first a difference was only reported, as the odd copy is the only evidence of a bug, and may be the only right one. That [did harm](bug-a-copy-known-to-differ-answers.md), and the odd copy is now replaced.
+At first a difference was only reported, as the odd copy is the only evidence of a bug, and may be the only right one. That [did harm](bugs/a-copy-known-to-differ-answers.md), and the odd copy is now replaced.
 
 ## Cost
 

@@ -33,14 +33,14 @@ Files get the timeline only at a flush, and merges use no later one. Repair depe
 | The owner hides what its clock has passed, and logs later | A take-over or an uncommitted `PERSIST` brings the key back | No |
 | **When a reply shows a deadline that has passed: log, wait for the commit, read again** | Nothing unless that happens | **For lookups and one-page scans** |
 
-A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position. Several ranges [must agree on that time](bug-ranges-expire-apart.md).
+A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position. Several ranges [must agree on that time](bugs/ranges-expire-apart.md).
 
 ## Whose clock
 
 The first idea was to cap the owner's clock by the median of the replicas'. That misses half the problem. An owner whose clock is *behind* turns `EX 60` into a deadline that has already passed. So both
 the deadline and the time come from the median.
 
-At first the owner kept readings for up to 30 s, advanced them by its own clock, and voted for a replica that was away. [Both let one machine expire keys early](bug-one-machines-clock-expires-keys-early.md), so it now asks each time.
+At first the owner kept readings for up to 30 s, advanced them by its own clock, and voted for a replica that was away. [Both let one machine expire keys early](bugs/one-machines-clock-expires-keys-early.md), so it now asks each time.
 
 ## Range deletes
 

@@ -66,7 +66,7 @@ The first packet may have more queued behind it, which our acknowledgment releas
 a retry. So the node acknowledges at once, holds its replies until the input has paused for 10 ms and two round trips, and refuses the writes in all
 that came. A client that never pauses is served again after eight such rounds. Loss in the midst of that can still hide queued bytes of a
 client that has not closed, as it can on a healthy node. The kernel tells how long ago a connection was made, which covers the accept queue.
-Testers later found [three holes](bug-old-input-passes-for-new.md) in this.
+Testers later found [three holes](bugs/old-input-passes-for-new.md) in this.
 
 ## Other senders
 

@@ -15,14 +15,14 @@ An independent reviewer (a model), who wrote none of these changes, asked two th
 
 ## The changes against stalls
 
-Their reasons are [here](bug-tests-assume-that-no-node-stalls.md) and [here](bug-stalls-fail-tests-of-storage-and-limits.md). No bound was raised. Tests with a long lease kill nodes but freeze none, and a kill is noticed at once, so they keep their faults.
+Their reasons are [here](bugs/tests-assume-that-no-node-stalls.md) and [here](bugs/stalls-fail-tests-of-storage-and-limits.md). No bound was raised. Tests with a long lease kill nodes but freeze none, and a kill is noticed at once, so they keep their faults.
 
 | Test | Verdict |
 | --- | --- |
-| `test_old_disks.py` | **The old test was right, and the long lease hid [a bug](bug-a-stalled-owner-misses-old-disks.md).** The lease stays, for the case that works. The other now has a test that is expected to fail. |
+| `test_old_disks.py` | **The old test was right, and the long lease hid [a bug](bugs/a-stalled-owner-misses-old-disks.md).** The lease stays, for the case that works. The other now has a test that is expected to fail. |
 | `test_backup.py`, and the largest transactions in `test_admission.py` | **Looser than needed.** A problem of sanitizer builds gave all builds a long lease, which would hide a node that fences itself. The release build has the default lease again. |
 | The shared block in `test_space.py` | Stricter than before. But it steps round too large sizes in the status, which are now a known issue. |
-| `test_expiry.py` and those of continuous backups | The lease hides [a cut `DELRANGE`](bug-a-fence-cuts-a-delrange-short.md), which is listed and has its own test. |
+| `test_expiry.py` and those of continuous backups | The lease hides [a cut `DELRANGE`](bugs/a-fence-cuts-a-delrange-short.md), which is listed and has its own test. |
 | `test_commands.py`, `test_descriptors.py` | The old ones forbade a take-over that the manual allows. As strict otherwise. |
 | Flush traffic in `test_storage.py` | The bounds are the same. Splits and moves for load no longer happen in it, but they were never its subject. |
 | The forwarded write in `test_fencing.py` | As strict. Every round checks the reply and the value, so playing again cannot pass over a wrong one. |
@@ -35,7 +35,7 @@ No successor refused an `EXEC` by a real fence, so that one is back as `test_res
 ## Known issues that had no test
 
 Four now have one that is expected to fail: a late deadline, a disputed key's `DEL`, a refill amid take-overs, and an `MGET` on a slow link. Each passed once with its trigger left out.
-In 20 runs, half of them with stalls, the refill showed its bug 12 times, and the others always. The refill has since been [fixed](bug-a-refill-starts-again-at-each-take-over.md).
+In 20 runs, half of them with stalls, the refill showed its bug 12 times, and the others always. The refill has since been [fixed](bugs/a-refill-starts-again-at-each-take-over.md).
 
 ## The changes for 0.4.0
 
@@ -46,9 +46,9 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 | `fail_over_without_etcd` | Outdated, as two copies now need etcd. Under `--ack disk` it was **looser than needed**: a sleep of 1 s checked no read, and the two nodes no longer died together. Both are back in 0.4.1. The reads need not be of all ranges, as one may be changing hands. `--ack memory` keeps the old fault. |
 | The replaced node in `test_etcd.py` | Outdated only under `--ack disk`. The old demand is back for `--ack memory`. Both have a long lease, since a take-over after a stall would wait for etcd. Each passed 20 runs. |
 | The simulator's excuse for `BUSY` under wrong clocks | An excuse is needed, but this one was **too broad**. Any clock fault turned it on for good, even a jump of 1 ms. It now needs the servers' clocks to have been 2 s apart for a write, and 100 ms for a read. It has [a second reason](#the-changes-for-041) too. |
-| `AKeyExpiresOnTimeWhicheverOneClockIsWrong` | Outdated for a wrong replica, whose refusal has its own test. But **one case was dropped**: a write with a wrong owner while a replica is away. The case is back, at both levels. At level 2 a slow owner did make the first key late, which is [fixed](bug-a-late-deadline-stays.md#three-more-ways). |
+| `AKeyExpiresOnTimeWhicheverOneClockIsWrong` | Outdated for a wrong replica, whose refusal has its own test. But **one case was dropped**: a write with a wrong owner while a replica is away. The case is back, at both levels. At level 2 a slow owner did make the first key late, which is [fixed](bugs/a-late-deadline-stays.md#three-more-ways). |
 | The other changes in `expiry_test.cc` and `expiry_across_ranges_test.cc` | The old ones demanded the bugs. Stricter now. |
-| `FrontEnd::settled` | Sound. It waits for a state, and excuses no call. But that state [could come too soon](bug-a-simulated-proxy-heals-too-soon.md). |
+| `FrontEnd::settled` | Sound. It waits for a state, and excuses no call. But that state [could come too soon](bugs/a-simulated-proxy-heals-too-soon.md). |
 | `AWitnessMayRestartWithAnotherClock` | Outdated. The checks are the same with a second witness, and the only witness's restart has its own test. |
 | Two late orders in `recoveries_test.cc`, `comparisons_test.cc`, `FencedWrites`, `test_folders.py`, `losses.py` | Only the setup changed. The first two no longer show a join beside a stopped node that is not declared lost. |
 | The recovery tests that moved | Stricter: the rival must be refused, and the old check follows a merge. The partition now makes sure that the spare is known, and the other case is an expected failure. |
@@ -57,12 +57,12 @@ Another independent reviewer (a model) read those from bec802bf to 05e14957. No 
 | Two old disks, from `test_open_folders.py` | It keeps etcd running, and demands that the range closes. The case without etcd must refuse the write. |
 | Two wrong clocks, from `test_open_expiry.py` | It read the key before the owner had to have seen both clocks. It now reads it again afterwards, and passed 20 runs. |
 | The other former open bugs, the feed's extra `expire`, the model, `rules.toml`, the module tests | As strict or stricter. |
-| `test_a_new_cluster_is_not_upgrading` | It still catches a cluster that begins at level 1. Its wait stepped round [a second cause](bug-a-new-cluster-says-that-it-is-upgrading.md) of the bug. That is fixed, and the wait is gone. |
+| `test_a_new_cluster_is_not_upgrading` | It still catches a cluster that begins at level 1. Its wait stepped round [a second cause](bugs/a-new-cluster-says-that-it-is-upgrading.md) of the bug. That is fixed, and the wait is gone. |
 
 ### A stricter form that failed
 
 I added a split to `test_without_the_third_copy_and_etcd_writes_are_refused_and_reads_go_on`. Of 20 runs, 18 passed, one refused a `GET` for 60 s, and one was stuck when I stopped it.
-In both, the planner tried to move the range "to even out the lanes" a second after etcd and a memory node had died. Such a range gets no new owner, so a move that nothing called for ended its reads. That is [mostly fixed](bug-the-planner-closes-ranges-for-reads.md).
+In both, the planner tried to move the range "to even out the lanes" a second after etcd and a memory node had died. Such a range gets no new owner, so a move that nothing called for ended its reads. That is [mostly fixed](bugs/the-planner-closes-ranges-for-reads.md).
 
 ## The last changes of 0.4.0
 
@@ -81,7 +81,7 @@ Another independent reviewer (a model) read those from 9c2500f7 to fa066861. No 
 
 | Test | Verdict |
 | --- | --- |
-| The simulator's excuse for a life that lacks a witness (b3e932b5) | An excuse is needed, as that `BUSY` is [the cost of a fix](bug-one-absent-node-stops-expiry.md). But it was **too broad**: two late starts turned it on for good, while the manual ends it with the node's return. It now ends when the cluster heals. Before that it still does not ask whether a node is away. |
+| The simulator's excuse for a life that lacks a witness (b3e932b5) | An excuse is needed, as that `BUSY` is [the cost of a fix](bugs/one-absent-node-stops-expiry.md). But it was **too broad**: two late starts turned it on for good, while the manual ends it with the node's return. It now ends when the cluster heals. Before that it still does not ask whether a node is away. |
 | Its excuse for wrong clocks (86d12eb0) | Stricter. It still goes by the widest error of the whole run, and counts a single wrong clock. |
 | The check of a recovery (230fb51b) | Stricter. |
 | `fail_over_without_etcd` | Stricter in its reads and its double kill. But under `--ack disk` **one case was dropped**: service after a compute node's death while etcd is away. It is back, and the fault passed 20 runs. |

@@ -61,7 +61,7 @@ Scans a second on one connection to the same cluster, three runs each, load aver
 | 10 rows from a random start among 50,000 keys | 4.6k, 3.5k, 4.2k | 39k, 44k, 46k | 32k, 38k, 25k |
 | Every scan reaches the same key | 1.4k, 1.0k, 1.0k | 128k, 193k, 144k | 1.6k, 0.4k, 0.3k |
 
-Tentative scans were chosen, and [later dropped](bug-pipelined-ranges-read-back-in-time.md). Pipelined scans of the very same keys, and MGETs that share a key, still
+Tentative scans were chosen, and [later dropped](bugs/pipelined-ranges-read-back-in-time.md). Pipelined scans of the very same keys, and MGETs that share a key, still
 take a round trip each, and such scans are run twice. Accepting a tentative answer that agrees with the
 earlier one would mend that, but needs the rows kept; it has not been tried.
 

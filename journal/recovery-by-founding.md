@@ -63,7 +63,7 @@ The command then plans anew.
 | Require an answer from all nodes but one | A recovery often runs with two nodes silent that are not declared lost. |
 | Wait for the silent nodes instead of expiring | The waiting take would look like a new range, and hide the closed one from the next plan. |
 
-The order still missed a joined range that lay wholly on nodes which were silent both for the plan and for the lane, and came back in between. That has [since been reproduced and fixed](bug-a-late-order-whose-nodes-are-silent-twice.md).
+The order still missed a joined range that lay wholly on nodes which were silent both for the plan and for the lane, and came back in between. That has [since been reproduced and fixed](bugs/a-late-order-whose-nodes-are-silent-twice.md).
 
 ## Sealed keys that cannot be joined again
 

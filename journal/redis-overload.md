@@ -3,7 +3,7 @@
 ## The problem
 
 A Redis port read no faster than it served, and refused nothing for lack of CPU. Six paced connections at twice the peak fell 12 s behind in 20 s. An earlier
-attempt at refusing had [lost 42% of a piped load](bug-a-piped-load-is-refused.md), and that entry shows that the two kinds of client can put the same bytes on the wire.
+attempt at refusing had [lost 42% of a piped load](bugs/a-piped-load-is-refused.md), and that entry shows that the two kinds of client can put the same bytes on the wire.
 
 A second fault had the same root. After one stall of 5 s, clients with time-outs kept a node overloaded for good, because it served their abandoned scans in order.
 

@@ -7,10 +7,10 @@ while writes go on, and whatever it holds must be freed if it ever returns.
 
 Joint consensus swaps a member in one change, but every quorum test would have to know two sets. With
 single changes the only new rule is "a majority of the newest set", and the owner writes the removal in
-the turn in which the addition commits. This was weighed on paper only. Release 0.2 has [a joint quorum after all](bug-a-zone-fails-amid-a-move.md).
+the turn in which the addition commits. This was weighed on paper only. Release 0.2 has [a joint quorum after all](bugs/a-zone-fails-amid-a-move.md).
 
 The price is that moment of four. With the old member dead, three of four means waiting for the new
-one. So a learner leaves quarantine first, and is added only once it reaches a commit point within 5 ms, a limit that [grows while it tries](bug-a-slower-new-copy-never-joins.md).
+one. So a learner leaves quarantine first, and is added only once it reaches a commit point within 5 ms, a limit that [grows while it tries](bugs/a-slower-new-copy-never-joins.md).
 Over 198 replacements at 300,000 writes/s the addition took 4.7 ms to commit at the median, and 20.5 ms
 at worst. A restart in that moment closes the range until the dead node returns or an operator steps in,
 as a restart at any earlier time of its absence would.

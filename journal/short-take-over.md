@@ -86,4 +86,4 @@ One seed in the first 8,500 failed, in a run beyond the promised faults. A range
 The second recovery stopped at the sealed range's first key, and its left-over copies were joined again. So the write was lost, although the checker had found a copy that still held it.
 
 The trace points to the plan of the recovery (`SealedAbove`), which this change did not touch. That is not proven. The seed belongs to a draft of this change, and there is no test for it yet.
-A later seed took the same course, and [that was fixed](recovery-by-founding.md#a-join-that-a-copy-has-only-logged), and later also for [a damaged copy](bug-a-damaged-copy-bars-no-join.md).
+A later seed took the same course, and [that was fixed](recovery-by-founding.md#a-join-that-a-copy-has-only-logged), and later also for [a damaged copy](bugs/a-damaged-copy-bars-no-join.md).

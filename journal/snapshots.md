@@ -72,7 +72,7 @@ new nodes only delayed it. But while 1,000 splits ran back to back, 5 of 10 got 
   of the hold. A wrong clock costs an early `EXPIRED`, never wrong rows.
 
 Then none of 28 failed, at a median of 227 ms; the worst took 2.8 s, so `OPEN` now persists for 10 s. A move during the
-freeze itself still spoils the attempt. Since [a late pin reopened a snapshot](bug-a-late-pin-reopens-a-closed-snapshot.md), only the upper part of a split accepts an earlier epoch's stamp.
+freeze itself still spoils the attempt. Since [a late pin reopened a snapshot](bugs/a-late-pin-reopens-a-closed-snapshot.md), only the upper part of a split accepts an earlier epoch's stamp.
 
 ## A freeze for each lane
 

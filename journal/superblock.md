@@ -23,7 +23,7 @@ They have two causes. The halves were compared only by numbers that changed once
 3. All that concerns the old files is in `memory/node/migration.cc`.
 
 The stamp is saved *before* the mark. So a copy that has the current stamp also reaches the mark, and the only old journal that still passes is one that
-[nothing can tell from a power cut](bug-two-disks-that-go-back-lose-writes.md). An old `files/` with the current stamp is refused as soon as the journal has a receipt that it cannot meet; without one, the journal still has all that it lacks.
+[nothing can tell from a power cut](bugs/two-disks-that-go-back-lose-writes.md). An old `files/` with the current stamp is refused as soon as the journal has a receipt that it cannot meet; without one, the journal still has all that it lacks.
 
 ## Options
 
@@ -51,7 +51,7 @@ has not been written since. Nothing on either disk then differs from an idle ran
 
 Such a folder loses no write by itself. A copy votes at once only if `files/` has the token of the node's last stop, and an old one cannot. So the copy is in quarantine like any disk that has gone back unnoticed,
 and the range waits for every member. `AnOldDataFolderThatShowsNoSignGetsNoVote` shows that in the simulator: beside a trimmed journal without receipts, the node notices nothing, and the write that only one other node has is kept.
-A loss needs that other node's disk to have gone back too, [which nothing can mend](bug-two-disks-that-go-back-lose-writes.md). Counting every such start as a loss was the only other choice. It would close all ranges of each cluster that is upgraded from 0.1.0.
+A loss needs that other node's disk to have gone back too, [which nothing can mend](bugs/two-disks-that-go-back-lose-writes.md). Counting every such start as a loss was the only other choice. It would close all ranges of each cluster that is upgraded from 0.1.0.
 `OpenBugTwoOldDataFoldersThatShowNoSignLoseAWrite` shows that loss. The token of the last stop could have told an old `files/`, but the marks of 0.1.0 have none.
 
 ## Wrong guesses

@@ -25,7 +25,7 @@ A write of several steps is decoded again only if its user lacks some right with
 - **Patterns are keys or prefixes.** A scan, a snapshot or a feed names an interval. Whether a general pattern matches all of an interval is hard to decide, while prefixes are intervals themselves.
 - **Scans are refused, not filtered.** A filtered `RANGE` would look like a whole answer. Redis's `SCAN` and `KEYS` ignore the key rules, which would show every key here.
 - **No rules for single commands.** An owner sees steps, so `-del` could not bind the C++ client. Such a rule is an error, since ignoring it would grant more than the file says.
-- **The native port does not take a plain `AUTH`.** At first its proof needed only the hash, which [was a bug](bug-a-users-hash-logs-in.md).
+- **The native port does not take a plain `AUTH`.** At first its proof needed only the hash, which [was a bug](bugs/a-users-hash-logs-in.md).
 
 ## Rereading
 

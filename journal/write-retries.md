@@ -25,7 +25,7 @@ Clocks decide only whether a write is refused, never whether it is applied twice
 clock is a day behind gets `kStaleNumber` with the floor, adds an offset and takes new numbers: in
 the test, three pipelined writes took six attempts, and the next write one. The price is that a
 client whose clock is far ahead stays in a range's table until the horizon gets there. That price was too
-high: see [what it led to](bug-a-wrong-clock-keeps-the-retry-table-full.md).
+high: see [what it led to](bugs/a-wrong-clock-keeps-the-retry-table-full.md).
 
 ## Order without waiting
 

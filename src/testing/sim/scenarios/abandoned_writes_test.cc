@@ -182,7 +182,7 @@ TEST_F(AbandonedWrites, NorIfItsLeaseOutlastsTheMove) {
   }
 }
 
-// journal/bug-a-stale-route-misleads-the-fence.md
+// journal/bugs/a-stale-route-misleads-the-fence.md
 TEST_F(AbandonedWrites, OpenBugNoneLandsIfTheirNodesHaveRestartedToo) {
   Stage stage;
   stage.MoveTwoCopiesUnseen(0, /*restarts_old_nodes=*/true);

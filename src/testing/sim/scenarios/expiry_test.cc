@@ -366,7 +366,7 @@ TEST_F(Scenario, RangesThatLagByDifferentGapsAreReadTogetherOnceTheirNodesHaveRu
   EXPECT_EQ(row_count, 0);
 }
 
-// journal/bug-a-read-spreads-a-wrong-time.md
+// journal/bugs/a-read-spreads-a-wrong-time.md
 TEST_F(Scenario, OpenBugRightClocksStopNoReadOfARangeThatGotItsFirstDeadlineAfterAStop) {
   Scene scene(3);
   FinishUpgrade(scene);

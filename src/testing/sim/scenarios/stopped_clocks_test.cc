@@ -104,7 +104,7 @@ TEST_F(StoppedClocks, NorDoTwoThatAnswerBeforeTheThird) {
   });
 }
 
-// journal/bug-a-slow-answer-hides-a-pause.md
+// journal/bugs/a-slow-answer-hides-a-pause.md
 TEST_F(StoppedClocks, OpenBugNorDoTwoWhileTheThirdIsSilent) {
   Stage stage(kPut, -21ms);
   for (const size_t index : {0, 1}) stage.Pause(stage.scene().memory(index));
