@@ -22,9 +22,9 @@ constexpr size_t kAlarmRelayCount = 2;
 
 // A Hello does not name the highest level that its node knows, but the wire version bounds it.
 uint32_t LevelMaxOf(uint16_t wire_version) {
-  constexpr uint16_t kFirstWithLevel2 = 12;
-  static_assert(kKnownLevel == 2, "add the first wire version that has the new level");
-  return wire_version < kFirstWithLevel2 ? kFirstLevel : UINT32_MAX;
+  constexpr uint16_t kFirstWithLevel3 = 14;
+  static_assert(kKnownLevel == 3, "add the first wire version that has the new level");
+  return wire_version < kFirstWithLevel3 ? 2 : UINT32_MAX;
 }
 
 Counter lapses("weir_lease_lapses_total", "Times that a compute node's beat stopped");

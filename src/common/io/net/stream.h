@@ -12,9 +12,9 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 13;
+inline constexpr uint16_t kWireVersion = 14;
 // The oldest that this program still speaks.
-inline constexpr uint16_t kWireVersionMin = 11;
+inline constexpr uint16_t kWireVersionMin = 13;
 
 // What a connection to a node's port asks for.
 enum class Service : uint8_t {
