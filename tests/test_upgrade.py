@@ -16,7 +16,7 @@ from released_folders import (CASES, HAS_JOURNAL_FOLDER, MEMORY_NODES, SNAPSHOT_
                               unpack)
 
 RELEASED = Path(__file__).with_name("released")
-RELEASES = ["0.1.0", "0.1.1", "0.1.2", "0.1.3", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.1.1", "0.1.2", "0.1.3", "0.2.0", "0.3.0", "0.4.0", "0.4.1"]
 
 
 def start(cluster):

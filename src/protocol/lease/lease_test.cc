@@ -192,7 +192,7 @@ TEST_F(Leases, AnOldReleaseIsOfferedRangesBeforeTheUpgradeIsFinished) {
 
 TEST_F(Leases, ANodeThatLacksTheLevelIsOfferedNothingAndCoversNothing) {
   MakeOld(computes_[1]);
-  level_ = 2;
+  level_ = kKnownLevel;
   computes_[1].lease_holder->Claim({1, 0, 9});
   loop_.RunFor(1s);
   owner().lease_holder.reset();
