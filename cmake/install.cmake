@@ -33,4 +33,4 @@ install(DIRECTORY packaging/etc packaging/systemd DESTINATION ${CMAKE_INSTALL_DA
 install(FILES monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)
 install(FILES README.md TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
-install(DIRECTORY docs examples TYPE DOC PATTERN build EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY docs examples journal TYPE DOC PATTERN build EXCLUDE PATTERN __pycache__ EXCLUDE)

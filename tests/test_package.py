@@ -13,6 +13,7 @@ import pytest
 
 from cluster import WEIR, wait_until
 from conftest import managed_cluster
+from links import dead_links
 from patience import Patient
 from sanitizers import SANITIZED
 
@@ -224,3 +225,8 @@ def test_an_upgrade_keeps_the_library_of_older_programs_until_weir_is_removed(ho
     assert (root / "var/lib/dpkg/diversions").read_text() == ""
     dpkg("--remove", "weir")
     assert not list(root.glob("usr/lib/libweir*"))
+
+
+def test_no_link_in_an_installed_manual_is_dead(home):
+    for top in (home / "deb/usr/share/doc/weir", home / "archive/opt"):
+        assert not dead_links([top / "README.md", *top.glob("docs/**/*.md")])
