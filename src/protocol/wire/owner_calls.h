@@ -61,6 +61,13 @@ struct Stamp {
 // In place of a stamp: the newest acknowledged state.
 inline constexpr Stamp kLatest;
 
+// A read names its party as a write does, so that it does not count against that party's own late
+// writes. 0 is nobody's, and counts against all.
+using ReadingParty = Since<14, Fixed64, IfUnknown::kOmit>;
+// The party of a read that tells no client whether its write has landed, such as a backup's. It
+// counts against no write, and waits for none.
+inline constexpr uint64_t kBystander = 1;
+
 // One attempt at a write. All attempts of a write carry the same client and number; it is applied
 // at most once, and each attempt that finds it applied gets the first result.
 //
@@ -71,6 +78,9 @@ struct Write {
   static constexpr OwnerCall kType = OwnerCall::kWrite;
   // How old that is at least, by the owner's clock. The range refuses all below its horizon.
   static constexpr Duration kHorizonLag = 30s;
+  // The detail of the kBusy for a write that may have been overtaken.
+  static constexpr std::string_view kOvertaken =
+      "the write was delayed, and another connection may have used its keys meanwhile";
   struct Reply {
     std::string_view outcomes;  // See protocol/wire/operations.h.
     WEIR_FIELDS(outcomes)
@@ -89,19 +99,26 @@ struct Write {
   // An earlier attempt may yet be logged, so only a refusal that is logged too settles anything.
   // A client that would rather wait does not say so yet.
   bool in_doubt = false;
-  // If not 0, the client writes for others, who sent this in that period of its lease. The attempt
-  // is then logged only before `deadline`, or one from an Extend; otherwise it gets kRetry.
+  // If not 0, the client writes for others, and the write is due `overdue_us` before `deadline`. It
+  // is logged only if no other party has read or written its keys since then.
   uint64_t lease_period = 0;
-  uint64_t deadline = 0;  // By the lane's clock; 0 if the client has yet to read that.
+  // By the lane's clock, and within two minutes of now; otherwise kRetry. A lane of wire version 13
+  // logs nothing after it.
+  uint64_t deadline = 0;
   // Its lease period or its right has ended. Unless an earlier attempt was logged, a refusal is.
   bool withdrawn = false;
   // The lease period covers no range whose replicas have no quorum without these memory nodes.
   std::vector<std::string> unreached;
+  Since<14, uint64_t, IfUnknown::kOmit> overdue_us;
+  // If it is overtaken, it will be sent again at once with a later due time. The owner may keep
+  // other parties off its keys until then.
+  Since<14, bool, IfUnknown::kOmit> insists;
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn, unreached)
+              lease_period, deadline, withdrawn, unreached, overdue_us, insists)
 };
 
-// Moves the deadline of all the client's Writes of one lease period, and reads the lane's clock.
+// Reads the lane's clock. Only a lane of wire version 13 heeds the fields, and moves the deadline
+// of all the client's Writes of that lease period.
 struct Extend {
   static constexpr OwnerCall kType = OwnerCall::kExtend;
   struct Reply {
@@ -152,7 +169,8 @@ struct Get {
   // kExpired unless the owner can confirm that the key has had no write since `at`.
   bool unchanged = false;
   bool presence_only = false;  // A value that is there comes back empty.
-  WEIR_FIELDS(key, at, unchanged, presence_only)
+  ReadingParty party;
+  WEIR_FIELDS(key, at, unchanged, presence_only, party)
 };
 
 // Reads one page, of about 1 MiB at most, from the range that holds the interval's first key, or
@@ -180,7 +198,8 @@ struct Scan {
   // If not 0, it reads at that snapshot's Pin instead. kExpired unless one has all that the range
   // holds of the interval.
   Fixed64 snapshot;
-  WEIR_FIELDS(interval, limit, reverse, at, snapshot)
+  ReadingParty party;
+  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party)
 };
 
 // The times by which the keys at a position may be said to have expired: all from `from` up to but
@@ -234,7 +253,9 @@ struct Hold {
   // Nothing will be read at the position, so flushes need not keep its versions.
   bool route_only = false;
   TimeStop stop;
-  WEIR_FIELDS(key, freeze, watch, route_only, stop)
+  ReadingParty party;
+  Since<14, Bounds, IfUnknown::kOmit> interval;  // No other keys will be read at the position.
+  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, interval)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
@@ -262,7 +283,8 @@ struct HoldLane {
   Bounds interval;  // Not empty.
   bool freeze = false;
   TimeStop stop;
-  WEIR_FIELDS(key, interval, freeze, stop)
+  ReadingParty party;
+  WEIR_FIELDS(key, interval, freeze, stop, party)
 };
 
 // Only keys inside the bounds may be read at the position.
