@@ -238,7 +238,7 @@ def test_the_status_names_each_node_that_refuses_a_changed_file(cluster):
     secret = cluster.credential("secret")
     save(copy := cluster.users.with_name("secret"), secret)
     save(cluster.tls / "secret", f"{secret}\n# also: old")
-    save(cluster.users, "user trips on >of-trips -@dangerous")
+    save(cluster.users, "user trips on >of-trips -@admin")
     try:
         wait_until(lambda: named("--users-file (line 1: word 5") == computes)
         wait_until(lambda: named("secret: line 2") == computes | memories)

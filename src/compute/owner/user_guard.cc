@@ -24,10 +24,10 @@ Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
   const wire::Write& write = call.request;
   thread_local std::vector<Operation> first;
   if (wire::DecodeOperations(write.operations, first, /*count_max=*/1))
-    return wire::DenySteps(user, first);
-  if (OwnsGroupOf(user, first.front().key)) return std::nullopt;
+    return wire::DenyTransaction(user, first);
+  if (!user.guarded && OwnsGroupOf(user, first.front().key)) return std::nullopt;
   std::vector<Operation> all;
-  return wire::DecodeOperations(write.operations, all) ? wire::DenySteps(user, all)
+  return wire::DecodeOperations(write.operations, all) ? wire::DenyTransaction(user, all)
                                                        : DenyCall(user);
 }
 

@@ -46,6 +46,30 @@ TEST_F(UserGuard, TellsTheWayToAnyKeyButHoldsOnlyTheUsersOwn) {
   EXPECT_TRUE(Allows(wire::Hold{.key = "w", .watch = true}));
 }
 
+TEST_F(UserGuard, HoldsAGuardedUserToConditionsInItsOwnGroupToo) {
+  using enum Operation::Kind;
+  const auto allows = [&](std::initializer_list<Operation> all) {
+    Buffer steps;
+    for (const Operation& step : all) wire::EncodeOperation(steps, step);
+    return Allows(wire::Write{.operations = steps.view()});
+  };
+  const Operation check{.kind = kCheck, .key = "a{g}r", .condition = Operation::Condition::kAbsent};
+  const Operation receipt{kPut, "a{g}r"};
+  const Operation credit{.kind = kIncrement, .key = "a{g}cash", .amount = 1};
+  const Operation skip{.kind = kIf, .key = "a{g}x", .condition = Operation::Condition::kPresent, .amount = 1};
+  EXPECT_TRUE(allows({receipt, credit}));
+  ASSERT_TRUE(users->Replace("user app on >pw ~a* +@all guarded").ok());
+  EXPECT_TRUE(allows({check, receipt, credit}));
+  EXPECT_FALSE(allows({receipt, credit}));
+  EXPECT_FALSE(allows({credit}));
+  EXPECT_FALSE(allows({check, credit}));
+  EXPECT_FALSE(allows({receipt, check, credit}));
+  EXPECT_FALSE(allows({skip, check, receipt, credit}));
+  EXPECT_FALSE(allows({check, skip, receipt, credit}));
+  EXPECT_FALSE(allows({{kWatch, "a{g}r"}}));
+  EXPECT_FALSE(allows({{kEraseRange, "a1", "a2"}}));
+}
+
 TEST_F(UserGuard, LetsAForbiddenWriteBeWithdrawn) {
   Buffer steps;
   wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = "x", .value = "v"});

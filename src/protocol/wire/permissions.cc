@@ -2,11 +2,17 @@
 
 #include <fmt/core.h>
 
+#include "protocol/wire/guards.h"
+
 namespace weir::wire {
 namespace {
 
 std::string Lacks(const io::User& user, std::string_view verb, std::string_view key) {
   return fmt::format("user {} has no permission to {} the key {}", user.name, verb, Printable(key));
+}
+
+std::string Unguarded(const io::User& user, std::string_view why) {
+  return fmt::format("user {} is guarded: {}", user.name, why);
 }
 
 Denial DenyInterval(const io::User& user, std::string_view verb, const io::KeySet& keys,
@@ -52,6 +58,10 @@ Denial DenyRead(const io::User& user, const Bounds& interval) {
 }
 
 Denial DenyWrite(const io::User& user, const Bounds& interval) {
+  if (user.guarded) return Unguarded(user, "a range delete can have no condition");
+  if (!user.erases_ranges) {
+    return fmt::format("user {} has no permission to delete ranges", user.name);
+  }
   return DenyInterval(user, "write", user.writable, interval);
 }
 
@@ -60,6 +70,12 @@ Denial DenySteps(const io::User& user, std::span<const Operation> steps) {
     if (Denial denial = DenyStep(user, step)) return denial;
   }
   return std::nullopt;
+}
+
+Denial DenyTransaction(const io::User& user, std::span<const Operation> steps) {
+  if (Denial denial = DenySteps(user, steps)) return denial;
+  const std::string_view why = user.guarded ? WhyUnguarded(steps) : "";
+  return why.empty() ? Denial() : Unguarded(user, why);
 }
 
 }  // namespace weir::wire

@@ -14,6 +14,9 @@ Denial DenyPresence(const io::User& user, std::string_view key);
 Denial DenyRead(const io::User& user, std::string_view key);
 Denial DenyRead(const io::User& user, const Bounds& interval);
 Denial DenyWrite(const io::User& user, const Bounds& interval);
+// For some steps of a transaction.
 Denial DenySteps(const io::User& user, std::span<const Operation> steps);
+// For all of them.
+Denial DenyTransaction(const io::User& user, std::span<const Operation> steps);
 
 }  // namespace weir::wire

@@ -40,6 +40,7 @@ class Rules {
     const std::string word = absl::AsciiStrToLower(rule);
     if (rule.starts_with('>') && rule.size() > 1) {
       user_.password_digests.push_back(PasswordDigest(rule.substr(1)));
+      user_.password_key_by_digest[user_.password_digests.back()] = PasswordKey(rule.substr(1));
     } else if (rule.starts_with('#')) {
       return AddDigest(word.substr(1));
     } else if (const size_t tilde = rule.find('~'); tilde != rule.npos) {
@@ -49,11 +50,15 @@ class Rules {
     } else if (word == "on" || word == "off") {
       on_ = word == "on";
     } else if (IsAmong(word, {"+@all", "allcommands", "-@all", "nocommands"})) {
-      reads_ = writes_ = word == "+@all" || word == "allcommands";
+      reads_ = writes_ = user_.erases_ranges = word == "+@all" || word == "allcommands";
     } else if (word == "+@read" || word == "-@read") {
       reads_ = word[0] == '+';
     } else if (word == "+@write" || word == "-@write") {
-      writes_ = word[0] == '+';
+      writes_ = user_.erases_ranges = word[0] == '+';
+    } else if (word == "-delrange" || word == "-@dangerous") {
+      user_.erases_ranges = false;
+    } else if (word == "guarded") {
+      user_.guarded = true;
     } else if (!IsAmong(word,
                         {"+@connection", "+@transaction", "&*", "allchannels", "resetchannels"})) {
       return Unknown();
@@ -72,8 +77,8 @@ class Rules {
  private:
   static absl::Status Unknown() {
     return absl::InvalidArgumentError(
-        "the rules are on, off, >PASSWORD, #SHA256, ~KEYS, %R~KEYS, %W~KEYS, and + or - before "
-        "@read, @write or @all");
+        "the rules are on, off, >PASSWORD, #SHA256, ~KEYS, %R~KEYS, %W~KEYS, guarded, -delrange, "
+        "-@dangerous, and + or - before @read, @write or @all");
   }
 
   absl::Status AddDigest(const std::string& hex) {
@@ -174,6 +179,9 @@ std::string PasswordDigest(std::string_view password) {
          reinterpret_cast<uint8_t*>(digest.data()));
   return digest;
 }
+
+// The password is the text, since HMAC replaces a key of over 64 bytes by that very digest.
+std::string PasswordKey(std::string_view password) { return Sign("weir user", password); }
 
 absl::StatusOr<std::map<std::string, User>> ParseUsers(std::string_view text) {
   std::map<std::string, User> users;

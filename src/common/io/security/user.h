@@ -35,8 +35,12 @@ struct User {
   std::vector<std::string> password_digests;
   KeySet readable;
   KeySet writable;
+  bool erases_ranges = false;
+  bool guarded = false;  // Each write needs a condition.
   // All that it has had, without those of other users who had its name before. Set by Users.
   std::set<std::string> digests_so_far;
+  // Of the passwords that the file has in full.
+  std::map<std::string, std::string> password_key_by_digest;
 };
 
 // The one of --password-file, who may use all keys.
@@ -45,6 +49,8 @@ inline constexpr std::string_view kDefaultUser = "default";
 bool IsUserName(std::string_view name);
 // SHA-256.
 std::string PasswordDigest(std::string_view password);
+// What a named user proves in a handshake. The digest does not give it away.
+std::string PasswordKey(std::string_view password);
 
 // The part of Redis's ACL file that docs/users.md describes. Any other rule is an error, which
 // names the line but quotes nothing that may be a password. A user who is off gets no rights.

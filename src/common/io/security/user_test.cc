@@ -44,6 +44,14 @@ TEST(Users, KeysCountOnlyForTheCommandsThatAreAllowed) {
   EXPECT_FALSE(Parsed("on >one off").HasPassword("one"));
 }
 
+TEST(Users, RangeDeletesComeWithWritingUntilTheyAreTakenAway) {
+  for (const std::string rule : {"-delrange", "-@DANGEROUS"}) {
+    EXPECT_FALSE(Parsed("on +@all " + rule + " +@read").erases_ranges);
+    EXPECT_TRUE(Parsed("on " + rule + " +@write").erases_ranges);
+  }
+  EXPECT_TRUE(Parsed("on guarded +@all").guarded);
+}
+
 TEST(Users, NoRuleIsIgnoredOrQuoted) {
   for (const char* line :
        {"user u on hunter2", "user u -del", "user u nopass", "user u ~a*b", "user u ~a?",

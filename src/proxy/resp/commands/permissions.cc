@@ -5,8 +5,12 @@
 namespace weir::resp {
 namespace {
 
+std::optional<std::string> ErrorOf(const wire::Denial& denial) {
+  return denial ? std::optional("NOPERM " + *denial) : std::nullopt;
+}
+
 wire::Denial Deny(const io::User& user, const Plan& plan) {
-  if (!plan.scan) return wire::DenySteps(user, plan.steps);
+  if (!plan.scan) return wire::DenyTransaction(user, plan.steps);
   return plan.writes() ? wire::DenyWrite(user, plan.scan->bounds)
                        : wire::DenyRead(user, plan.scan->bounds);
 }
@@ -14,8 +18,11 @@ wire::Denial Deny(const io::User& user, const Plan& plan) {
 }  // namespace
 
 bool CheckPermission(const Call& call) {
-  call.request.plan.login = call.session.login;
-  const std::optional<std::string> error = PermissionError(call.request.plan);
+  Plan& plan = call.request.plan;
+  plan.login = call.session.login;
+  const std::optional<std::string> error =
+      call.session.transaction ? ErrorOf(wire::DenySteps(plan.login->user(), plan.steps))
+                               : PermissionError(plan);
   if (!error) return true;
   call.request.OnEnded(Status::Code::kDenied);
   call.Fail(*error);
@@ -23,8 +30,7 @@ bool CheckPermission(const Call& call) {
 }
 
 std::optional<std::string> PermissionError(const Plan& plan) {
-  const wire::Denial denial = plan.login ? Deny(plan.login->user(), plan) : std::nullopt;
-  return denial ? std::optional("NOPERM " + *denial) : std::nullopt;
+  return plan.login ? ErrorOf(Deny(plan.login->user(), plan)) : std::nullopt;
 }
 
 }  // namespace weir::resp

@@ -1,0 +1,87 @@
+#include "protocol/wire/guards.h"
+
+#include <algorithm>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/wire/operations.h"
+
+namespace weir::wire {
+namespace {
+
+using Condition = Operation::Condition;
+using Kind = Operation::Kind;
+using Steps = std::span<const Operation>;
+using Guards = std::vector<const Operation*>;
+
+bool NamesState(const Operation& step) {
+  return step.condition == Condition::kAbsent || step.condition == Condition::kEquals;
+}
+
+bool LeavesState(const Operation& change, const Operation& guard) {
+  const bool was_absent = guard.condition == Condition::kAbsent;
+  switch (change.kind) {
+    case Kind::kPut:
+      return was_absent || change.value != guard.expected;
+    case Kind::kErase:
+      return !was_absent;
+    case Kind::kIncrement:
+      return was_absent || change.amount != 0;
+    case Kind::kAppend:
+      return !change.value.empty();
+    default:
+      return false;
+  }
+}
+
+bool WritesOnlyAGuardsKey(Steps writes, const Guards& guards) {
+  const std::string_view key = writes.front().key;
+  return std::ranges::count(guards, key, &Operation::key) > 0 &&
+         std::ranges::all_of(writes, [&](auto& step) { return !Writes(step) || step.key == key; });
+}
+
+bool SpendsAGuard(Steps writes, const Guards& guards) {
+  // Null if several steps change the key's value, or if the one that does may be left out.
+  std::unordered_map<std::string_view, const Operation*> changes;
+  for (const Operation& step : writes) {
+    if (!Writes(step) || step.kind == Kind::kExpire) continue;
+    const auto [change, is_first] = changes.emplace(step.key, &step);
+    if (!is_first || step.condition != Condition::kAlways) change->second = nullptr;
+  }
+  return std::ranges::any_of(guards, [&](const Operation* guard) {
+    const Operation* change = changes[guard->key];
+    return change != nullptr && LeavesState(*change, *guard);
+  });
+}
+
+}  // namespace
+
+std::string_view WhyUnguarded(Steps steps) {
+  const auto has = [&](Kind kind) { return std::ranges::count(steps, kind, &Operation::kind) > 0; };
+  if (has(Kind::kWatch)) return "a watch can end unnoticed, so use IFEQ in its place";
+  const size_t first = std::ranges::find_if(steps, Writes) - steps.begin();
+  if (first == steps.size()) return {};
+  const size_t end = steps.rend() - std::find_if(steps.rbegin(), steps.rend(), Writes);
+
+  Guards guards;
+  const bool has_check = has(Kind::kCheck);
+  for (size_t i = 0; i < end; ++i) {
+    const Operation& step = steps[i];
+    const bool is_if = step.kind == Kind::kIf;
+    if (is_if || (Writes(step) && NamesState(step))) {
+      // Such a command is guarded by itself, and would pass if it were sent again without its MULTI.
+      const bool is_all = i <= first && i + 1 + (is_if ? step.amount : 0) >= end && !has_check;
+      if (!is_all) return "the conditions of a transaction belong on its EXEC, not on its commands";
+    } else if (step.kind != Kind::kCheck || i > first) {
+      continue;
+    }
+    if (NamesState(step)) guards.push_back(&step);
+  }
+  if (guards.empty()) return "each write needs the condition NX or IFEQ, on itself or on its EXEC";
+  const Steps writes = steps.subspan(first, end - first);
+  if (WritesOnlyAGuardsKey(writes, guards) || SpendsAGuard(writes, guards)) return {};
+  return "a transaction must change a key of its NX or IFEQ, with one plain command, so that it "
+         "cannot pass twice";
+}
+
+}  // namespace weir::wire
