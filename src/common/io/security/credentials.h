@@ -13,8 +13,8 @@ namespace weir::io {
 class TlsContext;
 class Users;
 
-// What a node or a client knows. Peers prove the secret and the password by challenge and response;
-// only a named user also sends its password, sealed. A node demands only those that it was given.
+// What a node or a client knows. Peers prove the secret and the password by challenge and response.
+// A node demands only those that it was given.
 struct Credentials {
   Secret secret;    // The cluster's, for nodes and operators.
   Secret password;  // For clients.

@@ -13,7 +13,7 @@ namespace weir::io {
 namespace {
 
 constexpr size_t kProofSize = 32;
-constexpr uint16_t kKeyExchangeVersion = 12;
+constexpr uint16_t kLastSealingVersion = 13;
 constexpr const char* kVersionMismatch = "weir/version-mismatch";
 
 struct Preamble {
@@ -94,6 +94,7 @@ enum class Handshake::Outcome : uint8_t {
   kPasswordWrong = 5,
   kCertificateMissing = 6,
   kUserWrong = 7,
+  kOnlyHashKnown = 8,  // Under TLS it is no refusal, but asks for the password.
 };
 
 absl::Status Handshake::Explain(Outcome outcome) {
@@ -113,6 +114,10 @@ absl::Status Handshake::Explain(Outcome outcome) {
           "the node demands --tls-cert-file beside the cluster secret");
     case Outcome::kUserWrong:
       return absl::UnauthenticatedError("wrong user or password");
+    case Outcome::kOnlyHashKnown:
+      return absl::UnauthenticatedError(
+          "the node's --users-file has that password only as #HASH, which needs TLS: turn TLS on, "
+          "or list it as >PASSWORD");
     case Outcome::kNotOffered:
       break;
   }
@@ -136,7 +141,7 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, Versio
       greeting.user = ToName(IsUserName(credentials_.user) ? credentials_.user : " ");
       user_ = credentials_.user;
       user_password_ = credentials_.password.text();
-      credentials_.password = PasswordDigest(user_password_);
+      credentials_.password = PasswordKey(user_password_);
       credentials_.secret.clear();
     }
     greeting.service = static_cast<uint16_t>(purpose_.service);
@@ -163,10 +168,10 @@ std::string Handshake::opening() const {
 }
 
 size_t Handshake::wanted() const {
-  constexpr size_t kSizes[] = {sizeof(Preamble), sizeof(Greeting), 2 * kProofSize, 1 + kProofSize,
-                               0};
-  const bool has_sealed_password = step_ == Step::kProofs && !user_.empty();
-  return kSizes[static_cast<size_t>(step_)] + (has_sealed_password ? kSealedPasswordSize : 0);
+  constexpr size_t kSizes[] = {sizeof(Preamble),    sizeof(Greeting), 2 * kProofSize,
+                               kPaddedPasswordSize, 1 + kProofSize,   0};
+  const bool has_sealed_password = step_ == Step::kProofs && seals_password();
+  return kSizes[static_cast<size_t>(step_)] + (has_sealed_password ? kPaddedPasswordSize : 0);
 }
 
 absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
@@ -180,8 +185,17 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
     step_ = side_ == Side::kCaller ? Step::kVerdict : Step::kProofs;
     return OnGreeting(bytes);
   } else if (step_ == Step::kProofs) {
-    outcome_ = Judge(bytes.substr(0, kProofSize), bytes.substr(kProofSize));
+    outcome_ = Judge(bytes);
+    const bool asks = outcome_ == Outcome::kOnlyHashKnown && !binding_.empty();
+    step_ = asks ? Step::kPassword : Step::kDone;
+    if (asks) return Verdict(/*service_offered=*/true);
+  } else if (step_ == Step::kPassword) {
+    const std::string password = UnpadPassword(bytes);
+    proven_credential_ = PasswordKey(password);
+    outcome_ = LogIn(PasswordDigest(password));
     step_ = Step::kDone;
+  } else if (IsFairRequestForPassword(bytes)) {
+    return PadPassword(std::exchange(user_password_, {}));
   } else {
     WEIR_TRY(CheckVerdict(bytes));
     step_ = Step::kDone;
@@ -195,12 +209,13 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
   return Sign(credential, label + both_greetings_ + binding_);
 }
 
+bool Handshake::seals_password() const { return !user_.empty() && version_ <= kLastSealingVersion; }
+
 std::string Handshake::SealingKey(const std::string& password_digest) const {
   const size_t peers_start = side_ == Side::kCaller ? sizeof(Greeting) : 0;
   const auto peer = Front<Greeting>(std::string_view(both_greetings_).substr(peers_start));
-  const std::string secret =
-      version_ >= kKeyExchangeVersion ? exchange_->SecretWith(peer.nonce) : "";
-  return Sign(password_digest, "weir password" + both_greetings_ + binding_ + secret);
+  return Sign(password_digest,
+              "weir password" + both_greetings_ + binding_ + exchange_->SecretWith(peer.nonce));
 }
 
 absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
@@ -214,9 +229,8 @@ absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
     both_greetings_ = own_greeting_ + std::string(greeting);
     // Before the proofs, so that a stranger's other credentials do not pass for a denial.
     WEIR_TRY(CheckIdentity());
-    const std::string credential = credentials_.password.text();
-    return Proof(side_, credentials_.secret.text()) + Proof(side_, credential) +
-           (user_.empty() ? "" : SealPassword(SealingKey(credential), user_password_));
+    if (!user_.empty()) return UsersProofs();
+    return Proof(side_, credentials_.secret.text()) + Proof(side_, credentials_.password.text());
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
   const auto caller = Front<Greeting>(greeting);
@@ -244,13 +258,28 @@ absl::Status Handshake::CheckIdentity() const {
                                             Printable(TextOf(caller.node))));
 }
 
-Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
-                                    std::string_view password_proof) {
+absl::StatusOr<std::string> Handshake::UsersProofs() {
+  const std::string digest = PasswordDigest(user_password_);
+  if (!seals_password()) return Proof(side_, digest) + Proof(side_, credentials_.password.text());
+  // Whoever has the hash can claim to be such a node, and would then unseal the password.
+  if (binding_.empty()) {
+    return absl::FailedPreconditionError(
+        "the node runs Weir 0.4, to which a named user can log in only under TLS: upgrade the "
+        "compute nodes first");
+  }
+  credentials_.password = digest;
+  return Proof(side_, "") + Proof(side_, digest) +
+         SealPassword(SealingKey(digest), std::exchange(user_password_, {}));
+}
+
+Handshake::Outcome Handshake::Judge(std::string_view proofs) {
   if (purpose_.service < Service::kOwner || purpose_.service > Service::kLease ||
       !CheckIdentity().ok()) {
     return Outcome::kNotOffered;
   }
-  if (!user_.empty()) return JudgeUser(password_proof);
+  if (!user_.empty()) return JudgeUser(proofs);
+  const std::string_view secret_proof = proofs.substr(0, kProofSize);
+  const std::string_view password_proof = proofs.substr(kProofSize);
   const Secret& secret = credentials_.secret;
   const Secret& password = credentials_.password;
   if (!secret.empty() && !Absent(secret_proof)) {
@@ -266,14 +295,25 @@ Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
   return Outcome::kAdmitted;
 }
 
-Handshake::Outcome Handshake::JudgeUser(std::string_view proof) {
+Handshake::Outcome Handshake::JudgeUser(std::string_view proofs) {
   if (purpose_.service != Service::kOwner) return Outcome::kSecretMissing;
-  if (credentials_.users &&
-      Proves(proof.substr(0, kProofSize), credentials_.users->Find(user_)->password_digests)) {
-    const std::string password =
-        UnsealPassword(SealingKey(proven_credential_), proof.substr(kProofSize));
-    login_ = Login::For(credentials_.users, user_, PasswordDigest(password));
+  if (!credentials_.users) return Outcome::kUserWrong;
+  const std::shared_ptr<const User> user = credentials_.users->Find(user_);
+  const std::string_view second = proofs.substr(kProofSize, kProofSize);
+  if (seals_password()) {
+    if (!Proves(second, user->password_digests)) return Outcome::kUserWrong;
+    return LogIn(PasswordDigest(
+        UnsealPassword(SealingKey(proven_credential_), proofs.substr(2 * kProofSize))));
   }
+  for (const auto& [digest, key] : user->password_key_by_digest) {
+    if (Proves(second, {key})) return LogIn(digest);
+  }
+  return Proves(proofs.substr(0, kProofSize), user->password_digests) ? Outcome::kOnlyHashKnown
+                                                                      : Outcome::kUserWrong;
+}
+
+Handshake::Outcome Handshake::LogIn(std::string password_digest) {
+  login_ = Login::For(credentials_.users, user_, std::move(password_digest));
   if (!login_) proven_credential_.clear();
   return login_ ? Outcome::kAdmitted : Outcome::kUserWrong;
 }
@@ -291,6 +331,13 @@ std::string Handshake::Verdict(bool service_offered) const {
   const bool withheld = outcome_ == Outcome::kAdmitted && !service_offered;
   return std::string(BytesOf(withheld ? Outcome::kNotOffered : outcome_)) +
          Proof(Side::kNode, withheld ? "" : proven_credential_);
+}
+
+// A certificate alone does not earn the password: the node must also prove that it has the hash.
+bool Handshake::IsFairRequestForPassword(std::string_view verdict) const {
+  return Front<Outcome>(verdict) == Outcome::kOnlyHashKnown && !binding_.empty() &&
+         !user_password_.empty() &&
+         SameSignature(verdict.substr(1), Proof(Side::kNode, PasswordDigest(user_password_)));
 }
 
 // A caller demands the best credential it has, or a client could pose as a node.

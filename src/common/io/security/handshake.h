@@ -57,19 +57,23 @@ class Handshake {
   std::string Verdict(bool service_offered) const;
 
  private:
-  enum class Step : uint8_t { kPreamble, kGreeting, kProofs, kVerdict, kDone };
+  enum class Step : uint8_t { kPreamble, kGreeting, kProofs, kPassword, kVerdict, kDone };
   enum class Outcome : uint8_t;
 
   static absl::Status Explain(Outcome outcome);
 
   std::string Proof(Side side, const std::string& credential) const;
+  bool seals_password() const;
   std::string SealingKey(const std::string& password_digest) const;
   absl::StatusOr<std::string> OnGreeting(std::string_view greeting);
   absl::Status CheckIdentity() const;
-  Outcome Judge(std::string_view secret_proof, std::string_view password_proof);
-  Outcome JudgeUser(std::string_view proof);
+  absl::StatusOr<std::string> UsersProofs();
+  Outcome Judge(std::string_view proofs);
+  Outcome JudgeUser(std::string_view proofs);
+  Outcome LogIn(std::string password_digest);
   // Whether the proof is of any of these, which becomes the proven one.
   bool Proves(std::string_view proof, const std::vector<std::string>& accepted);
+  bool IsFairRequestForPassword(std::string_view verdict) const;
   absl::Status CheckVerdict(std::string_view verdict) const;
 
   Side side_;
@@ -87,7 +91,7 @@ class Handshake {
   std::string proven_credential_;
   std::string user_;                     // Empty for the default one.
   std::string user_password_;            // Only a caller has it.
-  std::optional<KeyExchange> exchange_;  // Unless it is a caller without a named user.
+  std::optional<KeyExchange> exchange_;  // For a password that may have to be sealed.
   std::optional<Login> login_;
   bool trusted_ = false;
   bool from_client_ = false;

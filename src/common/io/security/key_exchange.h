@@ -9,6 +9,7 @@ struct evp_pkey_st;
 namespace weir::io {
 
 // One side of an X25519 exchange, which gives both a secret that nobody who overhears it can know.
+// Only the sealed password of wire version 13 needs it.
 class KeyExchange {
  public:
   using Offer = std::array<char, 32>;

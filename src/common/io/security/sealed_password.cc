@@ -29,16 +29,23 @@ std::string Cipher(std::string_view key, std::string text) {
 
 }  // namespace
 
-std::string SealPassword(std::string_view key, std::string_view password) {
+std::string PadPassword(std::string_view password) {
   std::string padded = std::string(password) + kEndMark;
-  padded.resize(kSealedPasswordSize);
-  return Cipher(key, std::move(padded));
+  padded.resize(kPaddedPasswordSize);
+  return padded;
+}
+
+std::string UnpadPassword(std::string_view padded) {
+  const size_t end = padded.find_last_not_of('\0');
+  return std::string(end != padded.npos && padded[end] == kEndMark ? padded.substr(0, end) : padded);
+}
+
+std::string SealPassword(std::string_view key, std::string_view password) {
+  return Cipher(key, PadPassword(password));
 }
 
 std::string UnsealPassword(std::string_view key, std::string_view sealed) {
-  const std::string padded = Cipher(key, std::string(sealed));
-  const size_t end = padded.find_last_not_of('\0');
-  return end != padded.npos && padded[end] == kEndMark ? padded.substr(0, end) : padded;
+  return UnpadPassword(Cipher(key, std::string(sealed)));
 }
 
 }  // namespace weir::io

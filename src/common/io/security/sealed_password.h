@@ -1,16 +1,18 @@
 #pragma once
 
-// A node knows only the digest of a named user's password, so that digest must not be enough to log
-// in. The caller also sends the password, under a key that is for one handshake.
+// A named user's password as it travels in a handshake.
 
 #include <string>
 
 namespace weir::io {
 
 // Has room for the longest password file. A longer password is cut, and so is wrong.
-inline constexpr size_t kSealedPasswordSize = 4097;
+inline constexpr size_t kPaddedPasswordSize = 4097;
 
-// The key has 32 bytes.
+std::string PadPassword(std::string_view password);
+std::string UnpadPassword(std::string_view padded);
+
+// Only wire version 13 seals the padded password, under a key of 32 bytes for one handshake.
 std::string SealPassword(std::string_view key, std::string_view password);
 // Under another key it gives some other text.
 std::string UnsealPassword(std::string_view key, std::string_view sealed);

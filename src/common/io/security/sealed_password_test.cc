@@ -1,75 +1,163 @@
 #include "common/io/security/sealed_password.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/io/security/test_meeting.h"
 
 namespace weir::io {
 namespace {
 
+using testing::HasSubstr;
+using testing::Not;
+
 constexpr size_t kPreambleSize = 8;
+constexpr uint16_t kSealingVersion = 13;
+constexpr char kAdmitted = 1;
+constexpr char kOnlyHashKnown = 8;
+// Longer than a block of SHA-256, so that an HMAC that took it for its key would take its hash.
+const std::string kPassword = "true" + std::string(80, '.');
+const std::string kHash = PasswordDigest(kPassword);
+const std::string kInFull = ">" + kPassword;
+const std::string kByHash = "#" + absl::BytesToHexString(kHash);
+const std::string kTls = "the session's binding";
+const std::string kNoTls;
+
+Handshake Secured(Handshake side, const std::string& binding) {
+  if (!binding.empty()) side.OnSecured(binding, /*peer_certified=*/false);
+  return side;
+}
+
+Handshake Node(const std::string& rule, const std::string& binding,
+               uint16_t version = kWireVersion) {
+  const Credentials known{.secret = "s", .password = "p", .users = std::make_shared<Users>()};
+  EXPECT_TRUE(known.users->Replace("user u on >other " + rule).ok());
+  return Secured({Handshake::Side::kNode, known, {}, {.highest = version}}, binding);
+}
+
+Handshake Caller(const std::string& binding, uint16_t version = kWireVersion,
+                 const std::string& password = kPassword) {
+  return Secured(
+      {Handshake::Side::kCaller, {.password = password, .user = "u"}, {}, {.highest = version}},
+      binding);
+}
+
+struct Talk {
+  absl::Status outcome;
+  std::string sent;  // By the caller, after its opening.
+};
+
+Talk LogIn(Handshake caller, Handshake node) {
+  EXPECT_TRUE(Feed(node, caller.opening()).ok());
+  Talk talk;
+  for (std::string heard = node.opening(); caller.wanted() > 0;) {
+    const absl::StatusOr<std::string> said = Feed(caller, heard);
+    if (!said.ok()) return {said.status(), talk.sent};
+    talk.sent += *said;
+    heard = Feed(node, *said).value();
+    if (node.wanted() == 0) heard += node.Verdict(/*service_offered=*/true);
+  }
+  EXPECT_TRUE(node.login());
+  return talk;
+}
+
+TEST(UsersPassword, IsNotSentToANodeThatHasItInFull) {
+  for (const std::string& binding : {kNoTls, kTls}) {
+    const Talk talk = LogIn(Caller(binding), Node(kInFull, binding));
+    EXPECT_TRUE(talk.outcome.ok()) << talk.outcome;
+    EXPECT_EQ(talk.sent.size(), 64);
+  }
+}
+
+TEST(UsersPassword, IsSentToANodeThatHasOnlyItsHashIfThereIsTls) {
+  EXPECT_TRUE(LogIn(Caller(kTls), Node(kByHash, kTls)).outcome.ok());
+  const Talk plain = LogIn(Caller(kNoTls), Node(kByHash, kNoTls));
+  EXPECT_THAT(plain.outcome.ToString(), Refused("only as #HASH, which needs TLS"));
+  EXPECT_EQ(plain.sent.size(), 64);
+}
+
+TEST(UsersPassword, IsSentToANodeOfTheLastReleaseIfThereIsTls) {
+  for (const std::string& rule : {kInFull, kByHash}) {
+    EXPECT_TRUE(LogIn(Caller(kTls), Node(rule, kTls, kSealingVersion)).outcome.ok());
+    const Talk plain = LogIn(Caller(kNoTls), Node(rule, kNoTls, kSealingVersion));
+    EXPECT_THAT(plain.outcome.ToString(), HasSubstr("upgrade the compute nodes first"));
+    EXPECT_EQ(plain.sent, "");
+  }
+}
+
+TEST(UsersPassword, AWrongOneIsRefusedAndNotAskedFor) {
+  for (const std::string& binding : {kNoTls, kTls}) {
+    for (const std::string& rule : {kInFull, kByHash}) {
+      const Talk talk = LogIn(Caller(binding, kWireVersion, kHash), Node(rule, binding));
+      EXPECT_THAT(talk.outcome.ToString(), Refused("wrong user or password"));
+      EXPECT_EQ(talk.sent.size(), 64);
+    }
+  }
+}
+
+// The peers below follow docs/formats/handshake.md by hand.
 
 std::string GreetingsOf(const std::string& callers_opening, const std::string& nodes_opening) {
   return callers_opening.substr(kPreambleSize) + nodes_opening.substr(kPreambleSize);
 }
 
-std::string OpeningOf(const Handshake& side, const KeyExchange& exchange) {
-  std::string opening = side.opening();
-  std::ranges::copy(exchange.offer(), opening.begin() + kPreambleSize);
-  return opening;
+// What the caller says to a verdict from someone who poses as a node, and has that credential.
+absl::StatusOr<std::string> AnswerToPoser(const std::string& binding, char outcome,
+                                          const std::string& credential) {
+  Handshake caller = Caller(binding);
+  const std::string opening = Node("", binding).opening();
+  EXPECT_EQ(Feed(caller, opening).value().size(), 64);
+  const std::string text = "weir node" + GreetingsOf(caller.opening(), opening) + binding;
+  return Feed(caller, outcome + Sign(credential, text));
 }
 
-std::string SecretOf(const KeyExchange& exchange, const Handshake& peer) {
-  return exchange.SecretWith(Load<KeyExchange::Offer>(&peer.opening()[kPreambleSize]));
+TEST(UsersPassword, ItsHashDoesNotPassForANodeWithoutTls) {
+  EXPECT_TRUE(AnswerToPoser(kNoTls, kAdmitted, Sign("weir user", kPassword)).ok());
+  EXPECT_FALSE(AnswerToPoser(kNoTls, kAdmitted, kHash).ok());
+  EXPECT_FALSE(AnswerToPoser(kNoTls, kOnlyHashKnown, kHash).ok());
 }
 
-// The caller follows docs/formats/handshake.md. It has the user's hash, and seals this password.
-bool AdmitsHolderOfHash(std::string_view password, uint16_t version) {
-  const Credentials known{.secret = "s", .password = "p", .users = std::make_shared<Users>()};
-  EXPECT_TRUE(known.users->Replace("user u on >true").ok());
-  Handshake node(Handshake::Side::kNode, known);
+TEST(UsersPassword, ACertificateWithoutItsHashDoesNotEarnIt) {
+  EXPECT_EQ(AnswerToPoser(kTls, kOnlyHashKnown, kHash).value(), PadPassword(kPassword));
+  EXPECT_FALSE(AnswerToPoser(kTls, kOnlyHashKnown, "a guess").ok());
+}
+
+// The caller has the user's hash, and takes this for the password.
+bool AdmitsHolderOfHash(Handshake node, const std::string& binding, uint16_t version,
+                        const std::string& password) {
   const KeyExchange exchange;
-  const std::string opening = OpeningOf(
-      Handshake(Handshake::Side::kCaller, {.user = "u"}, {}, {.highest = version}), exchange);
-  const std::string greetings = GreetingsOf(opening, node.opening());
-  const std::string secret = version < 12 ? "" : SecretOf(exchange, node);
-  const std::string hash = PasswordDigest("true");
-  const std::string proofs =
-      std::string(32, '\0') + Sign(hash, "weir caller" + greetings) +
-      SealPassword(Sign(hash, "weir password" + greetings + secret), password);
+  std::string opening = Caller(binding, version).opening();
+  std::ranges::copy(exchange.offer(), opening.begin() + kPreambleSize);
+  const std::string text = GreetingsOf(opening, node.opening()) + binding;
+  const std::string by_hash = Sign(kHash, "weir caller" + text);
+  std::string proofs = by_hash + Sign(Sign("weir user", password), "weir caller" + text);
+  if (version == kSealingVersion) {
+    const std::string secret =
+        exchange.SecretWith(Load<KeyExchange::Offer>(&node.opening()[kPreambleSize]));
+    proofs = std::string(32, '\0') + by_hash +
+             SealPassword(Sign(kHash, "weir password" + text + secret), password);
+  }
   EXPECT_TRUE(Feed(node, opening + proofs).ok());
+  if (!binding.empty() && node.wanted() > 0) {
+    EXPECT_TRUE(Feed(node, PadPassword(password)).ok());
+  }
   EXPECT_EQ(node.wanted(), 0);
-  EXPECT_EQ(node.Verdict(true).substr(1) != std::string(32, '\0'), node.admission().ok());
+  EXPECT_EQ(node.login().has_value(), node.admission().ok());
   return node.admission().ok();
 }
 
-TEST(SealedPassword, TheHashInTheUsersFileDoesNotLogIn) {
-  for (const uint16_t version : {kWireVersionMin, kWireVersion}) {
-    EXPECT_TRUE(AdmitsHolderOfHash("true", version));
-    EXPECT_FALSE(AdmitsHolderOfHash(PasswordDigest("true"), version));
-    EXPECT_FALSE(AdmitsHolderOfHash("", version));
+TEST(UsersPassword, ItsHashDoesNotLogIn) {
+  for (const uint16_t version : {kSealingVersion, kWireVersion}) {
+    for (const std::string& binding : {kNoTls, kTls}) {
+      for (const std::string& rule : {kInFull, kByHash}) {
+        const bool can_be_told = version == kSealingVersion || binding == kTls || rule == kInFull;
+        for (const std::string& password : {kPassword, kHash, std::string()}) {
+          EXPECT_EQ(AdmitsHolderOfHash(Node(rule, binding), binding, version, password),
+                    can_be_told && password == kPassword);
+        }
+      }
+    }
   }
-}
-
-// What someone with the hash makes of a login with the password "true".
-std::string Unsealed(bool poses_as_node) {
-  const KeyExchange nodes;
-  const std::string opening = OpeningOf(Handshake(Handshake::Side::kNode, {}), nodes);
-  Handshake caller(Handshake::Side::kCaller, {.password = "true", .user = "u"});
-  const std::string sent = Feed(caller, opening).value();
-  const std::string key =
-      Sign(PasswordDigest("true"), "weir password" + GreetingsOf(caller.opening(), opening) +
-                                       (poses_as_node ? SecretOf(nodes, caller) : ""));
-  return UnsealPassword(key, sent.substr(sent.size() - kSealedPasswordSize));
-}
-
-TEST(SealedPassword, NorDoesItUnsealALoginThatWasOverheard) {
-  EXPECT_NE(Unsealed(/*poses_as_node=*/false), "true");
-}
-
-TEST(SealedPassword, OpenBugWithoutTlsItLetsItsHolderPoseAsANode) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Unsealed(/*poses_as_node=*/true), "true"), "true");
 }
 
 TEST(KeyExchange, GivesItsTwoSidesASecretOfTheirOwn) {
@@ -84,8 +172,8 @@ TEST(SealedPassword, HidesAnyBytesAndTheirCount) {
   const std::string key(32, 'k');
   for (const std::string& password : {std::string("plain word\1\0", 12), std::string(4096, 'x')}) {
     const std::string sealed = SealPassword(key, password);
-    EXPECT_EQ(sealed.size(), kSealedPasswordSize);
-    EXPECT_THAT(sealed, testing::Not(testing::HasSubstr(password.substr(0, 8))));
+    EXPECT_EQ(sealed.size(), kPaddedPasswordSize);
+    EXPECT_THAT(sealed, Not(HasSubstr(password.substr(0, 8))));
     EXPECT_EQ(UnsealPassword(key, sealed), password);
   }
 }
