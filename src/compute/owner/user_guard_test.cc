@@ -56,7 +56,8 @@ TEST_F(UserGuard, HoldsAGuardedUserToConditionsInItsOwnGroupToo) {
   const Operation check{.kind = kCheck, .key = "a{g}r", .condition = Operation::Condition::kAbsent};
   const Operation receipt{kPut, "a{g}r"};
   const Operation credit{.kind = kIncrement, .key = "a{g}cash", .amount = 1};
-  const Operation skip{.kind = kIf, .key = "a{g}x", .condition = Operation::Condition::kPresent, .amount = 1};
+  const Operation skip{
+      .kind = kIf, .key = "a{g}x", .condition = Operation::Condition::kPresent, .amount = 1};
   EXPECT_TRUE(allows({receipt, credit}));
   ASSERT_TRUE(users->Replace("user app on >pw ~a* +@all guarded").ok());
   EXPECT_TRUE(allows({check, receipt, credit}));

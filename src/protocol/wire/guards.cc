@@ -69,7 +69,8 @@ std::string_view WhyUnguarded(Steps steps) {
     const Operation& step = steps[i];
     const bool is_if = step.kind == Kind::kIf;
     if (is_if || (Writes(step) && NamesState(step))) {
-      // Such a command is guarded by itself, and would pass if it were sent again without its MULTI.
+      // Such a command is guarded by itself, and would pass if it were sent again without its
+      // MULTI.
       const bool is_all = i <= first && i + 1 + (is_if ? step.amount : 0) >= end && !has_check;
       if (!is_all) return "the conditions of a transaction belong on its EXEC, not on its commands";
     } else if (step.kind != Kind::kCheck || i > first) {

@@ -16,10 +16,11 @@ using testing::StartsWith;
 struct Permissions : testing::Test {
   Permissions() {
     const auto users = std::make_shared<io::Users>();
-    EXPECT_TRUE(users
-                    ->Replace("user u on >p ~{g}own %R~{g}shown +@all\nuser reader on >p ~* +@read\n"
-                              "user g on >p guarded ~* +@all\nuser mild on >p ~* +@all -delrange")
-                    .ok());
+    EXPECT_TRUE(
+        users
+            ->Replace("user u on >p ~{g}own %R~{g}shown +@all\nuser reader on >p ~* +@read\n"
+                      "user g on >p guarded ~* +@all\nuser mild on >p ~* +@all -delrange")
+            .ok());
     rig.server = Server::Create(rig.loop, rig.store, {.password = "secret", .users = users});
     client = &rig.Connect();
   }
@@ -102,8 +103,8 @@ TEST_F(Guarded, ATransactionMustUseUpOneOfItsConditions) {
   const auto allows = [&](const std::string& commands, const std::string& conditions) {
     return Allows("MULTI\nINCR {g}cash\n" + commands + "\nEXEC " + conditions);
   };
-  for (const char* commands :
-       {"SET {g}r 2", "SETEX {g}r 9 2", "INCR {g}r", "APPEND {g}r 0", "SET {g}r 2\nPEXPIRE {g}r 9 GT"}) {
+  for (const char* commands : {"SET {g}r 2", "SETEX {g}r 9 2", "INCR {g}r", "APPEND {g}r 0",
+                               "SET {g}r 2\nPEXPIRE {g}r 9 GT"}) {
     EXPECT_TRUE(allows(commands, "NX {g}r")) << commands;
     EXPECT_TRUE(allows(commands, "NX {g}other IFEQ {g}r 1")) << commands;
   }
