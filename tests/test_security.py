@@ -136,11 +136,13 @@ def test_the_node_ports_take_no_proof_from_outside_the_session(cluster):
                     opening = replies.read(244)
                     versions_and_names = opening[48:]
                     greeting = os.urandom(32) + struct.pack("<II", service, 0) + versions_and_names
-                    proof = hmac.digest(secret, b"weir caller" + greeting + opening[8:], "sha256")
-                    proofs = (proof if proves else b"").ljust(64, b"\0")
+                    claim = bytes(129)
+                    proved = b"weir caller" + greeting + opening[8:] + claim
+                    proof = hmac.digest(secret, proved, "sha256")
+                    proofs = (proof if proves else b"").ljust(64, b"\0") + claim
                     peer.sendall(opening[:8] + greeting + proofs)
                     verdict = replies.read()
-                assert verdict[0] in REFUSALS_OF_CREDENTIALS and verdict[1:] == bytes(32)
+                assert verdict[0] in REFUSALS_OF_CREDENTIALS and verdict[1:] == bytes(32) + claim
         hello = b"WEIR" + bytes(200)
         assert ask(cluster, node["address"], hello, ca=None) == opening[:8]
         assert ask(cluster, node["address"], hello, cert="etcd-client") == b""

@@ -76,7 +76,8 @@ void RunHandshake(std::string_view input) {
 
 Inputs HandshakeSeeds() {
   Inputs seeds;
-  for (char flags = 0; flags < 32; ++flags) seeds.push_back(flags + std::string(584, '\0'));
+  for (char flags = 0; flags < 32; ++flags)
+    seeds.push_back(flags + std::string(584 + 2 * 129, '\0'));
   return seeds;
 }
 

@@ -169,8 +169,9 @@ void Opener::FinishIfOver(absl::Status status) {
 void Opener::Finish(absl::Status outcome) {
   Done done = std::move(done_);
   const uint16_t version = handshake_ ? handshake_->version() : 0;
-  if (outcome.ok()) return done(Connection{Exchange(FileDescriptor()), std::move(tls_), version});
-  done(std::move(outcome));
+  if (!outcome.ok()) return done(std::move(outcome));
+  done(Connection{Exchange(FileDescriptor()), std::move(tls_), version,
+                  handshake_ ? handshake_->peer() : JudgedPeer()});
 }
 
 }  // namespace weir::io

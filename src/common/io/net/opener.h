@@ -12,6 +12,7 @@ struct Connection {
   FileDescriptor socket;
   std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
   uint16_t wire_version = 0;        // 0 without Weir's handshake.
+  JudgedPeer peer;
 };
 
 // Takes a connection through what comes before its first byte of payload: connecting, TLS's

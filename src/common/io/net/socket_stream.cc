@@ -99,6 +99,7 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
       ever_connected_(true),
       wire_version_(connection.wire_version) {
   Exchange(std::move(connection.socket));
+  WatchPeer(std::move(connection.peer));
 }
 
 SocketStream::~SocketStream() {
@@ -127,9 +128,17 @@ void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
   tls_ = std::move(connection->tls);
   ever_connected_ = true;
   wire_version_ = connection->wire_version;
+  WatchPeer(std::move(connection->peer));
   MarkDirty();
   if (limits_kernel_queue_) LimitKernelQueue();
   if (source_ != nullptr) source_->OnConnected();
+}
+
+void SocketStream::WatchPeer(JudgedPeer peer) {
+  if (!peer.check) return;
+  peer_watch_ = std::make_unique<PeerWatch>(loop(), std::move(peer), [this](const auto& refusal) {
+    if (socket()) Close(refusal);
+  });
 }
 
 void SocketStream::LimitKernelQueue() {

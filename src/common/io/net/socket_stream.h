@@ -76,6 +76,7 @@ class SocketStream final : public Stream, Watcher {
   void Flush() override;
 
   void OnOpened(absl::StatusOr<Connection> connection);
+  void WatchPeer(JudgedPeer peer);
   size_t ration() const { return in_crowd() ? loop().crowd_ration() : SIZE_MAX; }
   void Read();
   // Like recv(), and notes when the bytes arrived.
@@ -132,6 +133,7 @@ class SocketStream final : public Stream, Watcher {
   size_t peak_size_ = 0;      // Of either buffer, since the last trim.
   Timer trim_timer_{loop(), [this] { Trim(); }};
   std::unique_ptr<Timer> linger_timer_;  // Since Finish().
+  std::unique_ptr<PeerWatch> peer_watch_;
 };
 
 }  // namespace weir::io

@@ -10,6 +10,7 @@
 
 namespace weir::io {
 
+class PeerCheck;
 class TlsContext;
 class Users;
 
@@ -29,6 +30,7 @@ struct Credentials {
   std::string node;              // A listening node's own name.
   std::string user;              // Whose password a client's is. Empty for the default user.
   std::shared_ptr<Users> users;  // Whom a node admits besides that one. May be null.
+  std::shared_ptr<PeerCheck> peer_check;  // If null, it claims nothing and judges nobody.
 };
 
 // HMAC-SHA256.

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kProofSize = 32;
 constexpr uint16_t kLastSealingVersion = 13;
+constexpr uint16_t kFirstClaimingVersion = 14;
 constexpr const char* kVersionMismatch = "weir/version-mismatch";
 
 struct Preamble {
@@ -43,6 +44,11 @@ struct Greeting {
   Name cluster{};
   Name node{};
   Name user{};
+};
+
+struct Claim {
+  uint8_t size = 0;
+  std::array<char, PeerCheck::kClaimSizeMax> text{};
 };
 
 template <class T>
@@ -95,6 +101,7 @@ enum class Handshake::Outcome : uint8_t {
   kCertificateMissing = 6,
   kUserWrong = 7,
   kOnlyHashKnown = 8,  // Under TLS it is no refusal, but asks for the password.
+  kShutOut = 9,
 };
 
 absl::Status Handshake::Explain(Outcome outcome) {
@@ -118,6 +125,9 @@ absl::Status Handshake::Explain(Outcome outcome) {
       return absl::UnauthenticatedError(
           "the node's --users-file has that password only as #HASH, which needs TLS: turn TLS on, "
           "or list it as >PASSWORD");
+    case Outcome::kShutOut:
+      return absl::UnavailableError(
+          "the node there has been through a recovery that this node took no part in");
     case Outcome::kNotOffered:
       break;
   }
@@ -168,10 +178,11 @@ std::string Handshake::opening() const {
 }
 
 size_t Handshake::wanted() const {
-  constexpr size_t kSizes[] = {sizeof(Preamble),    sizeof(Greeting), 2 * kProofSize,
-                               kPaddedPasswordSize, 1 + kProofSize,   0};
-  const bool has_sealed_password = step_ == Step::kProofs && seals_password();
-  return kSizes[static_cast<size_t>(step_)] + (has_sealed_password ? kPaddedPasswordSize : 0);
+  const size_t proofs = 2 * kProofSize + (seals_password() ? kPaddedPasswordSize : claim_size());
+  const size_t verdict = 1 + kProofSize + claim_size();
+  const size_t sizes[] = {sizeof(Preamble),    sizeof(Greeting), proofs,
+                          kPaddedPasswordSize, verdict,          0};
+  return sizes[static_cast<size_t>(step_)];
 }
 
 absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
@@ -185,6 +196,8 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
     step_ = side_ == Side::kCaller ? Step::kVerdict : Step::kProofs;
     return OnGreeting(bytes);
   } else if (step_ == Step::kProofs) {
+    callers_claim_ = bytes.substr(2 * kProofSize, claim_size());
+    nodes_claim_ = OwnClaim();
     outcome_ = Judge(bytes);
     const bool asks = outcome_ == Outcome::kOnlyHashKnown && !binding_.empty();
     step_ = asks ? Step::kPassword : Step::kDone;
@@ -194,10 +207,12 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
     proven_credential_ = PasswordKey(password);
     outcome_ = LogIn(PasswordDigest(password));
     step_ = Step::kDone;
-  } else if (IsFairRequestForPassword(bytes)) {
-    return PadPassword(std::exchange(user_password_, {}));
   } else {
-    WEIR_TRY(CheckVerdict(bytes));
+    nodes_claim_ = bytes.substr(1 + kProofSize);
+    const std::string_view verdict = bytes.substr(0, 1 + kProofSize);
+    if (IsFairRequestForPassword(verdict)) return PadPassword(std::exchange(user_password_, {}));
+    WEIR_TRY(CheckVerdict(verdict));
+    WEIR_TRY(peer().Judge());
     step_ = Step::kDone;
   }
   return "";
@@ -206,7 +221,27 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
 std::string Handshake::Proof(Side side, const std::string& credential) const {
   if (credential.empty()) return std::string(kProofSize, '\0');
   const char* label = side == Side::kCaller ? "weir caller" : "weir node";
-  return Sign(credential, label + both_greetings_ + binding_);
+  return Sign(credential, label + both_greetings_ + binding_ + callers_claim_ +
+                              (side == Side::kNode ? nodes_claim_ : ""));
+}
+
+size_t Handshake::claim_size() const {
+  return version_ >= kFirstClaimingVersion ? sizeof(Claim) : 0;
+}
+
+std::string Handshake::OwnClaim() const {
+  const std::string text = credentials_.peer_check ? credentials_.peer_check->Claim() : "";
+  Claim claim{.size = static_cast<uint8_t>(text.size())};
+  WEIR_CHECK(text.copy(claim.text.data(), claim.text.size()) == text.size());
+  return std::string(BytesOf(claim).substr(0, claim_size()));
+}
+
+JudgedPeer Handshake::peer() const {
+  const bool listens = side_ == Side::kCaller;
+  if (!listens && !trusted_) return {};
+  const std::string& sent = listens ? nodes_claim_ : callers_claim_;
+  return {credentials_.peer_check, sent.empty() ? "" : sent.substr(1, Front<Claim>(sent).size),
+          listens};
 }
 
 bool Handshake::seals_password() const { return !user_.empty() && version_ <= kLastSealingVersion; }
@@ -229,8 +264,10 @@ absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
     both_greetings_ = own_greeting_ + std::string(greeting);
     // Before the proofs, so that a stranger's other credentials do not pass for a denial.
     WEIR_TRY(CheckIdentity());
+    callers_claim_ = OwnClaim();
     if (!user_.empty()) return UsersProofs();
-    return Proof(side_, credentials_.secret.text()) + Proof(side_, credentials_.password.text());
+    return Proof(side_, credentials_.secret.text()) + Proof(side_, credentials_.password.text()) +
+           callers_claim_;
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
   const auto caller = Front<Greeting>(greeting);
@@ -260,7 +297,9 @@ absl::Status Handshake::CheckIdentity() const {
 
 absl::StatusOr<std::string> Handshake::UsersProofs() {
   const std::string digest = PasswordDigest(user_password_);
-  if (!seals_password()) return Proof(side_, digest) + Proof(side_, credentials_.password.text());
+  if (!seals_password()) {
+    return Proof(side_, digest) + Proof(side_, credentials_.password.text()) + callers_claim_;
+  }
   // Whoever has the hash can claim to be such a node, and would then unseal the password.
   if (binding_.empty()) {
     return absl::FailedPreconditionError(
@@ -279,7 +318,7 @@ Handshake::Outcome Handshake::Judge(std::string_view proofs) {
   }
   if (!user_.empty()) return JudgeUser(proofs);
   const std::string_view secret_proof = proofs.substr(0, kProofSize);
-  const std::string_view password_proof = proofs.substr(kProofSize);
+  const std::string_view password_proof = proofs.substr(kProofSize, kProofSize);
   const Secret& secret = credentials_.secret;
   const Secret& password = credentials_.password;
   if (!secret.empty() && !Absent(secret_proof)) {
@@ -292,7 +331,7 @@ Handshake::Outcome Handshake::Judge(std::string_view proofs) {
     return Outcome::kSecretMissing;
   }
   trusted_ = secret.empty() || !Absent(secret_proof);
-  return Outcome::kAdmitted;
+  return peer().Judge().ok() ? Outcome::kAdmitted : Outcome::kShutOut;
 }
 
 Handshake::Outcome Handshake::JudgeUser(std::string_view proofs) {
@@ -314,7 +353,6 @@ Handshake::Outcome Handshake::JudgeUser(std::string_view proofs) {
 
 Handshake::Outcome Handshake::LogIn(std::string password_digest) {
   login_ = Login::For(credentials_.users, user_, std::move(password_digest));
-  if (!login_) proven_credential_.clear();
   return login_ ? Outcome::kAdmitted : Outcome::kUserWrong;
 }
 
@@ -329,8 +367,11 @@ absl::Status Handshake::admission() const { return Explain(outcome_); }
 
 std::string Handshake::Verdict(bool service_offered) const {
   const bool withheld = outcome_ == Outcome::kAdmitted && !service_offered;
-  return std::string(BytesOf(withheld ? Outcome::kNotOffered : outcome_)) +
-         Proof(Side::kNode, withheld ? "" : proven_credential_);
+  const Outcome outcome = withheld ? Outcome::kNotOffered : outcome_;
+  const bool refuses = outcome != Outcome::kAdmitted && outcome != Outcome::kOnlyHashKnown;
+  return std::string(BytesOf(outcome)) + (refuses
+                                              ? std::string(kProofSize + claim_size(), '\0')
+                                              : Proof(side_, proven_credential_) + nodes_claim_);
 }
 
 // A certificate alone does not earn the password: the node must also prove that it has the hash.

@@ -9,6 +9,7 @@
 
 #include "common/io/loop/event_loop.h"
 #include "common/io/security/key_exchange.h"
+#include "common/io/security/peer_check.h"
 #include "common/io/security/users.h"
 
 namespace weir::io {
@@ -46,6 +47,7 @@ class Handshake {
   absl::StatusOr<std::string> Next(std::string_view bytes);
   // Once no more bytes are wanted.
   uint16_t version() const { return version_; }
+  JudgedPeer peer() const;
 
   // The rest is for a node that wants no more bytes, and has yet to send its verdict.
   absl::Status admission() const;
@@ -63,6 +65,8 @@ class Handshake {
   static absl::Status Explain(Outcome outcome);
 
   std::string Proof(Side side, const std::string& credential) const;
+  size_t claim_size() const;
+  std::string OwnClaim() const;
   bool seals_password() const;
   std::string SealingKey(const std::string& password_digest) const;
   absl::StatusOr<std::string> OnGreeting(std::string_view greeting);
@@ -85,6 +89,8 @@ class Handshake {
   Step step_ = Step::kPreamble;
   std::string own_greeting_;
   std::string both_greetings_;  // The caller's first.
+  std::string callers_claim_;   // These two as they are sent.
+  std::string nodes_claim_;
   std::string binding_;
   bool peer_certified_ = false;
   Outcome outcome_{};

@@ -37,7 +37,8 @@ std::string PadPassword(std::string_view password) {
 
 std::string UnpadPassword(std::string_view padded) {
   const size_t end = padded.find_last_not_of('\0');
-  return std::string(end != padded.npos && padded[end] == kEndMark ? padded.substr(0, end) : padded);
+  return std::string(end != padded.npos && padded[end] == kEndMark ? padded.substr(0, end)
+                                                                   : padded);
 }
 
 std::string SealPassword(std::string_view key, std::string_view password) {

@@ -22,6 +22,8 @@ const std::string kInFull = ">" + kPassword;
 const std::string kByHash = "#" + absl::BytesToHexString(kHash);
 const std::string kTls = "the session's binding";
 const std::string kNoTls;
+const std::string kNoClaim(129, '\0');
+constexpr size_t kProofsSize = 64 + 129;  // With no room for a password.
 
 Handshake Secured(Handshake side, const std::string& binding) {
   if (!binding.empty()) side.OnSecured(binding, /*peer_certified=*/false);
@@ -65,7 +67,7 @@ TEST(UsersPassword, IsNotSentToANodeThatHasItInFull) {
   for (const std::string& binding : {kNoTls, kTls}) {
     const Talk talk = LogIn(Caller(binding), Node(kInFull, binding));
     EXPECT_TRUE(talk.outcome.ok()) << talk.outcome;
-    EXPECT_EQ(talk.sent.size(), 64);
+    EXPECT_EQ(talk.sent.size(), kProofsSize);
   }
 }
 
@@ -73,7 +75,7 @@ TEST(UsersPassword, IsSentToANodeThatHasOnlyItsHashIfThereIsTls) {
   EXPECT_TRUE(LogIn(Caller(kTls), Node(kByHash, kTls)).outcome.ok());
   const Talk plain = LogIn(Caller(kNoTls), Node(kByHash, kNoTls));
   EXPECT_THAT(plain.outcome.ToString(), Refused("only as #HASH, which needs TLS"));
-  EXPECT_EQ(plain.sent.size(), 64);
+  EXPECT_EQ(plain.sent.size(), kProofsSize);
 }
 
 TEST(UsersPassword, IsSentToANodeOfTheLastReleaseIfThereIsTls) {
@@ -90,7 +92,7 @@ TEST(UsersPassword, AWrongOneIsRefusedAndNotAskedFor) {
     for (const std::string& rule : {kInFull, kByHash}) {
       const Talk talk = LogIn(Caller(binding, kWireVersion, kHash), Node(rule, binding));
       EXPECT_THAT(talk.outcome.ToString(), Refused("wrong user or password"));
-      EXPECT_EQ(talk.sent.size(), 64);
+      EXPECT_EQ(talk.sent.size(), kProofsSize);
     }
   }
 }
@@ -106,9 +108,9 @@ absl::StatusOr<std::string> AnswerToPoser(const std::string& binding, char outco
                                           const std::string& credential) {
   Handshake caller = Caller(binding);
   const std::string opening = Node("", binding).opening();
-  EXPECT_EQ(Feed(caller, opening).value().size(), 64);
+  EXPECT_EQ(Feed(caller, opening).value().size(), kProofsSize);
   const std::string text = "weir node" + GreetingsOf(caller.opening(), opening) + binding;
-  return Feed(caller, outcome + Sign(credential, text));
+  return Feed(caller, outcome + Sign(credential, text + kNoClaim + kNoClaim) + kNoClaim);
 }
 
 TEST(UsersPassword, ItsHashDoesNotPassForANodeWithoutTls) {
@@ -129,12 +131,12 @@ bool AdmitsHolderOfHash(Handshake node, const std::string& binding, uint16_t ver
   std::string opening = Caller(binding, version).opening();
   std::ranges::copy(exchange.offer(), opening.begin() + kPreambleSize);
   const std::string text = GreetingsOf(opening, node.opening()) + binding;
-  const std::string by_hash = Sign(kHash, "weir caller" + text);
-  std::string proofs = by_hash + Sign(Sign("weir user", password), "weir caller" + text);
+  const std::string proved = "weir caller" + text + kNoClaim;
+  std::string proofs = Sign(kHash, proved) + Sign(Sign("weir user", password), proved) + kNoClaim;
   if (version == kSealingVersion) {
     const std::string secret =
         exchange.SecretWith(Load<KeyExchange::Offer>(&node.opening()[kPreambleSize]));
-    proofs = std::string(32, '\0') + by_hash +
+    proofs = std::string(32, '\0') + Sign(kHash, "weir caller" + text) +
              SealPassword(Sign(kHash, "weir password" + text + secret), password);
   }
   EXPECT_TRUE(Feed(node, opening + proofs).ok());
