@@ -254,8 +254,8 @@ struct Hold {
   bool route_only = false;
   TimeStop stop;
   ReadingParty party;
-  Since<14, Bounds, IfUnknown::kOmit> interval;  // No other keys will be read at the position.
-  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, interval)
+  Since<14, Bounds, IfUnknown::kOmit> keys;  // No others will be read at the position.
+  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
