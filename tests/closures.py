@@ -17,3 +17,27 @@ def wait_until_closed(cluster: Cluster, cause: str, command: str = "recover --ac
             and problem["remedy"].endswith(f"weir {command} --dir {cluster.dir}"))
 
     wait_until(closed)
+
+
+def trust_disks(cluster: Cluster) -> None:
+    """Once the status asks for it, after nodes have started beside an etcd without their marks."""
+    wait_until(lambda: "recover --trust-disks" in str(cluster.status()["problems"]))
+    cluster.run("recover", "--trust-disks")
+
+
+def up_on_trust(cluster: Cluster) -> bool:
+    """Like Cluster.up(), but vouches for the disks if the status asks. Returns whether it did."""
+    def asks() -> bool:
+        return "recover --trust-disks" in str(cluster.status()["problems"])
+
+    def all_run() -> bool:
+        cluster.up(check=False, timeout="3s")
+        return all(cluster.running(node["name"]) for node in cluster.nodes())
+
+    wait_until(all_run)
+    wait_until(lambda: cluster.status()["healthy"] or asks(), timeout=120)
+    was_asked = asks()
+    if was_asked:
+        cluster.run("recover", "--trust-disks")
+    cluster.up()
+    return was_asked

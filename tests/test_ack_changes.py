@@ -9,10 +9,11 @@ from unittest import mock
 import pytest
 
 from admin import call_etcd, everything
+from closures import trust_disks
 from journal_folders import start_with_journal_folder
 from preload import preload
 from released_folders import HAS_JOURNAL_FOLDER, MEMORY_NODES, as_rows, unpack
-from test_upgrade import RELEASED, start
+from test_upgrade import RELEASED
 from waiting import wait_until
 
 MEMORY = ["memory-0", "memory-1", "memory-2"]
@@ -40,6 +41,7 @@ def test_a_compute_node_that_was_left_running_waits_for_the_disks(new_cluster, t
         for name in MEMORY:
             cluster.start(name)
     cluster.kill("compute-0", signal.SIGCONT)
+    trust_disks(cluster)
 
     rows = {b"%d" % number: b"saved" for number in range(10)}
     client = cluster.patient()
@@ -64,6 +66,7 @@ def test_the_status_lists_a_compute_node_that_was_left_running(new_cluster):
         cluster.start(name)
     cluster.kill("compute-0", signal.SIGCONT)
     wait_until(lambda: "compute-0" in [node["name"] for node in cluster.status()["nodes"]])
+    trust_disks(cluster)
     cluster.wait_healthy()
     assert cluster.status()["ack"] == "disk"
 
@@ -93,5 +96,9 @@ def lose_marks(cluster):
 def test_no_loss_is_assumed_where_anything_rules_it_out(new_cluster, archive, mishap):
     facts = unpack(RELEASED / f"{archive}.tar.xz", new_cluster)
     mishap(new_cluster)
-    start(new_cluster)
+    start_with_journal_folder(new_cluster, HAS_JOURNAL_FOLDER)
+    for name in {*MEMORY_NODES, "compute-0", "compute-1"} - {HAS_JOURNAL_FOLDER}:
+        new_cluster.start(name)
+    trust_disks(new_cluster)
+    new_cluster.wait_healthy()
     assert everything(new_cluster.redis()).items() >= as_rows(facts["rows"]).items()

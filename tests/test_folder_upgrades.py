@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from admin import call_etcd, everything
+from closures import up_on_trust
 from journal_folders import journal_folder, start_with_journal_folder
 from released_folders import HAS_JOURNAL_FOLDER, as_rows, unpack
 from test_damage import DAMAGED
@@ -24,7 +25,7 @@ def refusal(cluster, name="memory-0"):
 def check_whole(cluster, facts):
     if journal_folder(cluster, HAS_JOURNAL_FOLDER).exists():
         start_with_journal_folder(cluster, HAS_JOURNAL_FOLDER)
-    cluster.up()
+    up_on_trust(cluster)
     for node in cluster.nodes("memory"):
         page = cluster.metrics(node["name"])
         assert page[NOTICED] == page[DAMAGED] == 0

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from admin import everything, starts, write
+from closures import up_on_trust
 from journal_folders import start_with_journal_folder
 from patience import patiently
 from preload import preload
@@ -42,7 +43,9 @@ def test_released_folders_open_whole(new_cluster, tmp_path, monkeypatch, release
     monkeypatch.setenv("WEIR_TEST_CLOCK_SHIFT", str(facts["time"] + 60 - int(time.time())))
     preload("skewed_clock", tmp_path)
 
-    start(cluster)
+    start_with_journal_folder(cluster, HAS_JOURNAL_FOLDER)
+    # Earlier releases kept no receipts for the checkpoints of quiet ranges.
+    assert not up_on_trust(cluster) or release < "0.3.0"
     rows = everything(cluster.redis())
     doubtful = as_rows(facts["doubtful"])
     assert dict(rows.items() - doubtful.items()) == as_rows(facts["rows"])

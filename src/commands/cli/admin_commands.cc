@@ -9,6 +9,7 @@
 #include "control/admin/drain.h"
 #include "control/admin/finish_upgrade.h"
 #include "control/admin/purge.h"
+#include "control/admin/trust_disks.h"
 #include "control/recovery/losses.h"
 #include "control/view/cluster_view.h"
 
@@ -18,6 +19,7 @@ namespace {
 struct AdminFlags {
   ClusterFlags cluster;
   StatusFlags status;
+  bool trust_disks = false;
   bool accept_loss = false;
   bool no_unlisted_nodes = false;
   bool accept_disputed_keys = false;
@@ -61,9 +63,11 @@ absl::Status Purge(const control::Access& access, const AdminFlags& flags) {
 }
 
 absl::Status Recover(const control::Access& access, const AdminFlags& flags) {
+  if (flags.trust_disks) return control::TrustDisks(access, Tell);
   if (!flags.accept_loss) {
     return absl::InvalidArgumentError(
-        "recovering may give up acknowledged writes; agree to that with --accept-loss");
+        "recovering may give up acknowledged writes; agree to that with --accept-loss, unless "
+        "`weir status` asks for --trust-disks");
   }
   const auto announce = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   return control::AcceptLoss(
@@ -136,8 +140,12 @@ void AddAdminCommands(CLI::App& app) {
 
   auto& recover =
       add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover);
-  recover.add_flag("--accept-loss", flags->accept_loss,
-                   "Agree that acknowledged writes may be gone");
+  CLI::Option* accept_loss = recover.add_flag("--accept-loss", flags->accept_loss,
+                                              "Agree that acknowledged writes may be gone");
+  recover
+      .add_flag("--trust-disks", flags->trust_disks,
+                "Vouch that the memory nodes that the status names run on their latest disks")
+      ->excludes(accept_loss);
   recover.add_flag("--no-unlisted-nodes", flags->no_unlisted_nodes,
                    "Give up keys that no range or copy has: no memory node that the status omits "
                    "will come back");

@@ -62,9 +62,8 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
       etcd_(access.etcd_endpoints),
       mirror_(
           access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); },
-          [this](Mirror::Marks marks) {
-            if (marks == Mirror::Marks::kLost) directory_.NoteLostMarks();
-            directory_.SetMarksUnknown(marks == Mirror::Marks::kUnknown);
+          [this](const std::string& node, const JournalPoint& mark) {
+            directory_.seen_marks().Note(node, mark);
           }) {
   directory_.isolation().HearEtcd(membership_.renewal_began());
   mirror_.Start();

@@ -1,6 +1,7 @@
 #include "control/etcd/mirror.h"
 
 #include "common/base/clock.h"
+#include "control/etcd/journal_mark.h"
 #include "control/etcd/registry.h"
 
 namespace weir::control {
@@ -14,10 +15,10 @@ bool IsMark(const Etcd::Entry& entry) { return entry.key.starts_with(JournalKey(
 
 }  // namespace
 
-Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener, MarksListener marks_listener)
+Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener, MarkListener mark_listener)
     : etcd_(etcd_endpoints),
       listener_(std::move(listener)),
-      marks_listener_(std::move(marks_listener)) {}
+      mark_listener_(std::move(mark_listener)) {}
 
 Mirror::~Mirror() {
   stop_.Open();
@@ -75,10 +76,9 @@ void Mirror::Run() {
 }
 
 bool Mirror::Follow() {
-  marks_listener_(Marks::kUnknown);
   const auto listing = etcd_.List(kKeyPrefix);
-  if (listing.ok()) marks_listener_(CompareMarks(listing->entries, /*replace=*/true));
   if (!listing.ok() || !Absorb(listing->entries, /*replace=*/true)) return false;
+  PassOnMarks(listing->entries);
   told_to_ = watched_to_ = listing->revision;
   while (Watch()) {
   }
@@ -94,7 +94,7 @@ bool Mirror::Watch() {
     for (const Etcd::Entry& change : changes) {
       whole = change.revision <= watched_to_.exchange(change.revision) + 1 && whole;
     }
-    marks_listener_(CompareMarks(changes, /*replace=*/false));
+    PassOnMarks(changes);
     ours = Absorb(changes, /*replace=*/false);
     if (ours) told_to_ = watched_to_.load();
     return ours && Now() < end;
@@ -106,21 +106,16 @@ bool Mirror::Watch() {
          Absorb(record->entries, /*replace=*/false);
 }
 
-Mirror::Marks Mirror::CompareMarks(const std::vector<Etcd::Entry>& entries, bool replace) {
-  std::map<std::string, int64_t> unlisted;
-  if (replace) unlisted = mark_revisions_;
-  bool lost = false;
+// A malformed one is its own node's trouble.
+void Mirror::PassOnMarks(const std::vector<Etcd::Entry>& entries) {
+  if (!mark_listener_) return;
   for (const Etcd::Entry& entry : entries) {
-    if (!IsMark(entry)) continue;
-    const int64_t revision = entry.value ? entry.revision : 0;
-    lost = revision < std::exchange(mark_revisions_[entry.key], revision) || lost;
-    unlisted.erase(entry.key);
+    if (!IsMark(entry) || !entry.value) continue;
+    const absl::StatusOr<JournalMark> mark = JournalMark::Parse(entry.key, *entry.value);
+    if (!mark.ok() || mark->cluster_id != cluster_id_) continue;
+    mark_listener_(entry.key.substr(JournalKey("").size()),
+                   {mark->pair_id, mark->start, mark->durable_end});
   }
-  for (const auto& [key, revision] : unlisted) {
-    lost = lost || revision != 0;
-    mark_revisions_.erase(key);
-  }
-  return lost ? Marks::kLost : Marks::kKept;
 }
 
 bool Mirror::Absorb(const std::vector<Etcd::Entry>& entries, bool replace) {

@@ -8,6 +8,7 @@
 #include "common/base/latch.h"
 #include "control/etcd/etcd.h"
 #include "control/etcd/records.h"
+#include "protocol/topology/seen_marks.h"
 
 namespace weir::control {
 
@@ -18,13 +19,11 @@ class Mirror {
   // Runs on the mirror's thread after each change, with the keys that were written.
   using Listener = std::function<void(const ClusterState& news)>;
 
-  // Also on that thread: whether etcd still has the journal marks that it had.
-  enum class Marks : uint8_t { kKept, kUnknown, kLost };
-  using MarksListener = std::function<void(Marks)>;
+  // Also on that thread, with each mark of a memory node.
+  using MarkListener = std::function<void(const std::string& node, const JournalPoint& mark)>;
 
-  Mirror(
-      const EtcdEndpoints& etcd_endpoints, Listener listener,
-      MarksListener marks_listener = [](Marks) {});
+  Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener,
+         MarkListener mark_listener = nullptr);
   ~Mirror();
 
   // Apart from construction, so that the listener may use the mirror. Must be called once.
@@ -50,12 +49,11 @@ class Mirror {
   // True if its time ran out and no change was missed.
   bool Watch();
   bool Absorb(const std::vector<Etcd::Entry>& entries, bool replace);
-  Marks CompareMarks(const std::vector<Etcd::Entry>& entries, bool replace);
+  void PassOnMarks(const std::vector<Etcd::Entry>& entries);
 
   Etcd etcd_;
   Listener listener_;
-  MarksListener marks_listener_;
-  std::map<std::string, int64_t> mark_revisions_;
+  MarkListener mark_listener_;
   std::string cluster_id_;
   std::atomic<int64_t> watched_to_ = 0;  // A revision, or 0 between watches.
   std::atomic<int64_t> told_to_ = 0;

@@ -355,17 +355,6 @@ class Doctor {
     return true;
   }
 
-  // The last owner for which a take-over waits; empty if none does.
-  std::string AwaitedOwner(const RangeView& view) const {
-    for (const LaneId& taker : view.takers) {
-      for (const wire::OwnedRange& owned : survey_.FindLane(taker)->reply->ranges) {
-        if (owned.route.range.id == view.id() && !owned.awaited_owner.value.empty())
-          return owned.awaited_owner.value;
-      }
-    }
-    return "";
-  }
-
   void ExplainUnserved(const RangeView& view) {
     const std::optional<Closure> closure = WhyClosed(view, state_, survey_);
     const std::vector<std::string> silent = SearchAwaits(view, state_, survey_);
@@ -387,14 +376,6 @@ class Doctor {
     } else if (view.IsHeldUp()) {
       NoteOutage(view, "not served, because it needs a copy that is kept from before a split",
                  "see below");
-    } else if (const std::string owner = AwaitedOwner(view); !owner.empty()) {
-      NoteOutage(view,
-                 fmt::format("not served, because its memory nodes have restarted, and only {}, "
-                             "which is silent, could tell if their disks are old",
-                             owner),
-                 "wake or stop that node; or if it is gone for good" +
-                     (state_.members.contains(owner) ? ": " + Command("node lost " + owner)
-                                                     : ", restart the other compute nodes"));
     } else {
       NoteOutage(view, view.served ? "waiting for a quorum" : "waiting for a new owner",
                  Has(abandoned_, view.bounds()) ? AbandonedRemedy() : "wait");
@@ -403,14 +384,21 @@ class Doctor {
 
   void ExplainClosed(const RangeView& view, Closure closure) {
     // So that ranges on the same nodes make one problem.
-    for (auto* nodes : {&closure.forgetful, &closure.restarted, &closure.absent}) {
+    for (auto* nodes :
+         {&closure.forgetful, &closure.unvouched, &closure.restarted, &closure.absent}) {
       std::ranges::sort(*nodes);
     }
+    std::erase_if(closure.forgetful,
+                  [&](const auto& node) { return Has(closure.unvouched, node); });
     std::vector<std::string> awaited;
     std::vector<std::string> causes;
     if (!closure.forgetful.empty()) {
       causes.push_back(fmt::format("{} may have lost acknowledged writes",
                                    fmt::join(closure.forgetful, " and ")));
+    }
+    if (!closure.unvouched.empty()) {
+      causes.push_back(fmt::format("{} started without the records that would unmask an old disk",
+                                   fmt::join(closure.unvouched, " and ")));
     }
     if (!closure.restarted.empty()) {
       causes.push_back(fmt::format("{} restarted", fmt::join(closure.restarted, " and ")));
@@ -425,13 +413,20 @@ class Doctor {
       awaited.push_back(node);
     }
     std::string safe_way;
-    if (!awaited.empty()) safe_way = fmt::format("bring back {}, or ", fmt::join(awaited, " and "));
+    if (!awaited.empty() && (!closure.awaits_trust || closure.unvouched.size() == 1)) {
+      safe_way = fmt::format("bring back {}, or ", fmt::join(awaited, " and "));
+    }
     // A node that has run on another disk takes its true one for an old one.
     if (closure.forgetful.size() > 1) safe_way += "put their disks back if you can, and then ";
-    const std::string last_resort =
-        closure.awaits_one_node
-            ? "if it is gone for good: " + Command("node lost " + awaited.front())
-            : "give up any writes that the other copies lack: " + Command("recover --accept-loss");
+    std::string last_resort =
+        "give up any writes that the other copies lack: " + Command("recover --accept-loss");
+    if (closure.awaits_one_node) {
+      last_resort = "if it is gone for good: " + Command("node lost " + awaited.front());
+    } else if (closure.awaits_trust) {
+      last_resort = fmt::format(
+          "vouch that no folder or file of {} was put back from a snapshot or backup: {}",
+          fmt::join(closure.unvouched, " or "), Command("recover --trust-disks"));
+    }
     NoteOutage(
         view,
         fmt::format("not served, because too few copies can vote: {}", fmt::join(causes, ", ")),

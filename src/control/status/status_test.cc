@@ -67,15 +67,6 @@ TEST_F(StatusTest, ANodeThatHoldsNothingMayBeDown) {
   EXPECT_TRUE(Status().complete());
 }
 
-TEST_F(StatusTest, NamesTheSilentOwnerThatATakeOverWaitsFor) {
-  silent = {"c0"};
-  Survey survey = TakeSurvey();
-  LaneAnswer& taker = survey.lanes.back();
-  taker.reply->ranges.push_back(
-      {.route = {{1, At("").route.range.bounds}, 2, taker.lane_id}, .awaited_owner = {"c0"}});
-  EXPECT_THAT(FormatJson(Diagnose(state, survey, "/d")), HasSubstr("only c0, which is silent"));
-}
-
 TEST_F(StatusTest, NamesAComputeNodeThatReachesNoMemoryNode) {
   Survey survey = TakeSurvey();
   survey.lanes.back().reply->cut_off = true;

@@ -84,6 +84,7 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
                           }));
   if (verdict.adoptable() && !ordered && !view.only_outsider_has_copy) return std::nullopt;
   Closure closure{.absent = verdict.silent,
+                  .unvouched = verdict.unvouched,
                   .restarted = verdict.restarted,
                   .elsewhere = NamedElsewhere(view, state, survey),
                   .ordered = ordered};
@@ -94,7 +95,20 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
     evidence.declared_lost.insert(verdict.silent.front());
     closure.awaits_one_node = quorum::Decide(evidence).adoptable();
   }
+  closure.awaits_trust = !ordered && !view.only_outsider_has_copy && !verdict.unvouched.empty() &&
+                         verdict.surely_lost_count() + verdict.silent.size() <= 1;
   return closure;
+}
+
+std::set<std::string> NodesToTrust(const ClusterState& state, const Survey& survey,
+                                   const ClusterView& cluster_view) {
+  std::set<std::string> nodes;
+  for (const RangeView& view : cluster_view.ranges) {
+    const std::optional<Closure> closure = WhyClosed(view, state, survey);
+    if (!closure || !closure->awaits_trust) continue;
+    nodes.insert(closure->unvouched.begin(), closure->unvouched.end());
+  }
+  return nodes;
 }
 
 std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,

@@ -9,13 +9,16 @@ namespace weir::control {
 // Why no owner can prove that it has every acknowledged write of a range.
 struct Closure {
   std::vector<std::string> absent;     // Members that do not answer, or have failed.
-  std::vector<std::string> forgetful;  // Known to have lost writes, or the whole range.
+  std::vector<std::string> forgetful;  // They may have lost writes, or the whole range.
+  std::vector<std::string> unvouched;  // Those of them for which only the evidence is missing.
   std::vector<std::string> restarted;  // They cannot vote until the absent ones are heard.
   // Silent nodes that the map, a copy or a removal mark names, and the best answering copy does
   // not. That copy may be left over, and these may have all that came later.
   std::vector<std::string> elsewhere;
   // One node is absent, and declaring it lost would reopen the range.
   bool awaits_one_node = false;
+  // With an operator's word for the unvouched, at most one member would be absent or lost.
+  bool awaits_trust = false;
   // A recovery has begun to give up its copies or to found it, so only a recovery can reopen it.
   bool ordered = false;
 };
@@ -23,6 +26,10 @@ struct Closure {
 // Nothing if the range is served, or only needs an owner or some time.
 std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& state,
                                  const Survey& survey);
+
+// The nodes whose unvouched copies keep some range closed.
+std::set<std::string> NodesToTrust(const ClusterState& state, const Survey& survey,
+                                   const ClusterView& cluster_view);
 
 // The silent memory nodes, if an owner::Search needs more of them before the range can be taken.
 std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,

@@ -46,7 +46,7 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
   WEIR_TRY(entry.status());
   found_ = *std::move(entry);
   if (found_.value) {
-    absl::StatusOr<JournalMark> found = JournalMark::Parse(key_, *found_.value);
+    absl::StatusOr<control::JournalMark> found = control::JournalMark::Parse(key_, *found_.value);
     WEIR_TRY(found.status());
     found->start = mark_.start;
     if (found->cluster_id == mark_.cluster_id) mark_ = *std::move(found);
@@ -55,13 +55,17 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
   const uint64_t latest_end = mark_.durable_end;
   // By the start, it is also above the numbers that interrupted starts left only in other folders.
   run_ = std::max({mark_.start, mark_.run + 1, last_run + 1});
+  const bool is_missing = !mark_.Names(pair_id);
   std::set<RangeId> outdated = mark_.MoveTo(pair_id);
   missed_run_ = last_run < mark_.run;
-  return Past{mark_.durable_end, latest_end, std::move(outdated), missed_run_};
+  return Past{mark_.durable_end, latest_end, std::move(outdated),
+              missed_run_,       is_missing, mark_.doubt};
 }
 
 // A swap fails if the last stop's write landed late, or if this one was sent twice.
-absl::StatusOr<uint64_t> EtcdRecorder::TakeToken(std::function<absl::Status(uint64_t)> save_run) {
+absl::StatusOr<uint64_t> EtcdRecorder::TakeToken(std::function<absl::Status(uint64_t)> save_run,
+                                                 uint32_t doubt) {
+  mark_.doubt = doubt;
   save_run_ = std::move(save_run);
   // Folders that have missed a run would seem to have done so at each later start.
   if (absl::Status saved = SaveRun(); missed_run_ || !io::IsShortage(saved)) WEIR_TRY(saved);
@@ -78,7 +82,9 @@ absl::StatusOr<uint64_t> EtcdRecorder::TakeToken(std::function<absl::Status(uint
 }
 
 void EtcdRecorder::Start(std::function<uint64_t()> journal_durable_end,
-                         std::function<std::vector<RangeId>()> held_ranges) {
+                         std::function<std::vector<RangeId>()> held_ranges,
+                         std::function<void(uint64_t)> note_mark) {
+  note_mark_ = std::move(note_mark);
   held_ranges_ = std::move(held_ranges);
   journal_durable_end_ = std::move(journal_durable_end);
   end_at_save_ = mark_.durable_end;
@@ -100,9 +106,19 @@ void EtcdRecorder::MarkJournal(OnMarked done) {
   is_covered ? done(true) : MarkSoon(std::move(done));
 }
 
-void EtcdRecorder::MarkRun(OnMarked done) {
-  if (run_marked_) return done(true);
-  MarkSoon([this, done = std::move(done)](bool /*left*/) mutable { done(run_marked_); });
+void EtcdRecorder::MarkRun(RangeId range, OnMarked done) {
+  if (Covers(range)) return done(true);
+  MarkSoon([this, range, done = std::move(done)](bool /*left*/) mutable { done(Covers(range)); });
+}
+
+bool EtcdRecorder::Covers(RangeId range) {
+  const std::lock_guard lock(outdated_mutex_);
+  return run_marked_ && (!outdated_ || outdated_->contains(range));
+}
+
+bool EtcdRecorder::IsRunMarked() {
+  if (const std::lock_guard lock(outdated_mutex_); !run_marked_ || !outdated_) return run_marked_;
+  return std::ranges::all_of(held_ranges_(), [this](RangeId range) { return Covers(range); });
 }
 
 void EtcdRecorder::CheckMarks(bool anew, OnMarked done) {
@@ -162,7 +178,9 @@ absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   const uint64_t durable_end = journal_durable_end_();
   if (std::exchange(end_at_save_, durable_end) != durable_end) save_due_ = true;
   if (save_due_) SaveRun().IgnoreError();
-  return WriteMark(token);
+  WEIR_TRY(WriteMark(token));
+  note_mark_(marked_end_);
+  return absl::OkStatus();
 }
 
 absl::Status EtcdRecorder::WriteMark(uint64_t token) {
@@ -184,7 +202,8 @@ absl::Status EtcdRecorder::SwapMark(uint64_t token) {
   for (const RangeId range : held) mark_.Outdate(range);
   const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
   WEIR_TRY(entry.status());
-  const absl::StatusOr<JournalMark> stored = JournalMark::Parse(key_, entry->value.value_or(""));
+  const absl::StatusOr<control::JournalMark> stored =
+      control::JournalMark::Parse(key_, entry->value.value_or(""));
   if (stored.ok() && stored->cluster_id == mark_.cluster_id && stored->start > mark_.start) {
     return absl::AlreadyExistsError("a later process has this node's name");
   }
@@ -194,12 +213,15 @@ absl::Status EtcdRecorder::SwapMark(uint64_t token) {
     if (!*swapped) return absl::AbortedError(key_ + " in etcd has changed meanwhile");
   }
   marked_end_ = durable_end;
+  const std::lock_guard lock(outdated_mutex_);
+  // The latest former folders have the fewest.
+  outdated_ = mark_.formers.empty() ? std::nullopt : std::optional(mark_.formers.front().outdated);
   run_marked_ = mark_.run == run_;
   return absl::OkStatus();
 }
 
 absl::StatusOr<bool> EtcdRecorder::Replace(const control::Etcd::Entry& entry,
-                                           const JournalMark& mark) {
+                                           const control::JournalMark& mark) {
   const control::Etcd::Entry change{key_, mark.ToJson()};
   return etcd_.Commit({&entry, 1}, {&change, 1});
 }

@@ -3,12 +3,13 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "common/base/latch.h"
 #include "common/io/loop/thread_pool.h"
 #include "control/etcd/etcd.h"
-#include "memory/node/journal_mark.h"
+#include "control/etcd/journal_mark.h"
 #include "protocol/topology/directory.h"
 
 namespace weir::node {
@@ -16,9 +17,10 @@ namespace weir::node {
 // A memory node's calls to etcd besides its membership, on threads of its own.
 //
 // Every few seconds it leaves a mark of how far the journal is durable. A node that starts with
-// less than its mark has an old disk. A mark that is late, lost or restored is only lower, so it
-// never accuses a disk wrongly. From a clean stop to the next start, the mark also holds the stop's
-// token. The recorder also looks up the addresses that repairs ask for.
+// less than its mark has an old disk. The disk in turn notes each such mark that etcd has
+// confirmed, so that a start can tell one that was lost or restored. From a clean stop to the next
+// start, the mark also holds the stop's token. The recorder also looks up the addresses that
+// repairs ask for.
 //
 // It also leaves a mark whenever an owner asks, for a write that no third copy holds.
 //
@@ -41,16 +43,22 @@ class EtcdRecorder {
     uint64_t latest_end = 0;     // That of the folders that the node last ran on.
     std::set<RangeId> outdated;  // The ranges that it has held on other folders since these.
     bool missed_run = false;
+    bool is_missing = false;  // etcd has no mark of these folders.
+    uint32_t doubt = 0;
   };
   absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
-  // Leaves the mark without a token. Returns the one that this call surely removed, or 0. It first
-  // saves the run's number, so by now the folders must have a record of a missed run. If there is
-  // no room for the number, the recorder tries again with each mark. It also saves the number anew
-  // before each mark that has moved, and at the stop: see Folders::Renew().
-  absl::StatusOr<uint64_t> TakeToken(std::function<absl::Status(uint64_t run)> save_run);
+  // Leaves the mark with the doubt and without a token. Returns the one that this call surely
+  // removed, or 0. It first saves the run's number, so by now the folders must have a record of a
+  // missed run. If there is no room for the number, the recorder tries again with each mark. It
+  // also saves the number anew before each mark that has moved, and at the stop: see
+  // Folders::Renew().
+  absl::StatusOr<uint64_t> TakeToken(std::function<absl::Status(uint64_t run)> save_run,
+                                     uint32_t doubt = 0);
 
-  void Start(std::function<uint64_t()> journal_durable_end,
-             std::function<std::vector<RangeId>()> held_ranges);
+  void Start(
+      std::function<uint64_t()> journal_durable_end,
+      std::function<std::vector<RangeId>()> held_ranges,
+      std::function<void(uint64_t durable_end)> note_mark = [](uint64_t) {});
   // Leaves a last mark, with the token unless that is 0.
   void Stop(uint64_t token);
 
@@ -58,10 +66,11 @@ class EtcdRecorder {
   // has taken a mark that covers what was durable at the call.
   using OnMarked = absl::AnyInvocable<void(bool)>;
   void MarkJournal(OnMarked done);
-  // The same for a mark that names this run. That is enough under --ack memory, where any disk from
-  // within the run shows a crash, and so a loss.
-  void MarkRun(OnMarked done);
-  bool run_marked() const { return run_marked_; }
+  // The same for a mark that names this run, and outdates the range on all former folders. That is
+  // enough under --ack memory, where any disk from within the run shows a crash, and so a loss.
+  void MarkRun(RangeId range, OnMarked done);
+  // Whether MarkRun() would succeed at once for each range that the node holds.
+  bool IsRunMarked();
   // Says in the same way whether etcd takes marks. See wire::CheckMarks.
   void CheckMarks(bool anew, OnMarked done);
 
@@ -72,12 +81,13 @@ class EtcdRecorder {
   void Run();
   absl::Status SaveRun();
   absl::Status LeaveMark(uint64_t token);
+  bool Covers(RangeId range);
   void MarkSoon(OnMarked done);
   void ServeWaiters();
   void FitSpacing();
   absl::Status WriteMark(uint64_t token);
   absl::Status SwapMark(uint64_t token);
-  absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const JournalMark& mark);
+  absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const control::JournalMark& mark);
   void ReadAddresses();
 
   std::mutex etcd_mutex_;  // After Start(). Also for `mark_` and `end_moved_`.
@@ -86,6 +96,7 @@ class EtcdRecorder {
   const Duration patience_;
   std::function<uint64_t()> journal_durable_end_;
   std::function<std::vector<RangeId>()> held_ranges_;
+  std::function<void(uint64_t)> note_mark_;
   std::function<absl::Status(uint64_t)> save_run_;
   control::Etcd::Entry found_;  // By ReadMark().
   uint64_t found_token_ = 0;
@@ -95,10 +106,12 @@ class EtcdRecorder {
   uint64_t end_at_save_ = 0;
   bool save_due_ = true;
   bool end_moved_ = false;
-  JournalMark mark_;
+  control::JournalMark mark_;
   // What etcd has taken.
   std::atomic<uint64_t> marked_end_ = 0;
   std::atomic<bool> run_marked_ = false;
+  std::mutex outdated_mutex_;
+  std::optional<std::set<RangeId>> outdated_;  // On all former folders; nothing if there are none.
   std::atomic<Instant> marked_at_ = Instant::min();  // The lowest if the last mark failed.
 
   std::mutex waiters_mutex_;

@@ -118,6 +118,17 @@ class EtcdRecorderTest : public testing::Test {
     return missed;
   }
 
+  bool Await(auto ask) {
+    std::promise<bool> promise;
+    std::future<bool> left = promise.get_future();
+    std::invoke(ask, *recorder_,
+                [promise = std::move(promise)](bool done) mutable { promise.set_value(done); });
+    return left.get();
+  }
+  bool MarkRun(RangeId range) {
+    return Await([range](auto& recorder, auto done) { recorder.MarkRun(range, std::move(done)); });
+  }
+
   control::TestEtcd etcd_;
   Proxy proxy_{etcd_.url()};
   std::optional<EtcdRecorder> recorder_;
@@ -134,32 +145,74 @@ TEST_F(EtcdRecorderTest, ATokenIsTakenOnceAndOnlyInItsCluster) {
 }
 
 TEST_F(EtcdRecorderTest, AMarkIsConfirmedOnlyOnceEtcdHasIt) {
-  const auto await = [this](auto ask) {
-    std::promise<bool> promise;
-    std::future<bool> left = promise.get_future();
-    std::invoke(ask, *recorder_,
-                [promise = std::move(promise)](bool done) mutable { promise.set_value(done); });
-    return left.get();
-  };
   const auto past = [this] {
     return EtcdRecorder(etcd_.endpoints(), "cluster", "memory-0", 9).ReadMark(1, 0).value();
   };
   Start();
   const auto end = std::make_shared<std::atomic<uint64_t>>();
   recorder_->Start([end] { return end->load(); }, [] { return std::vector<RangeId>{7}; });
-  EXPECT_TRUE(await(&EtcdRecorder::MarkRun));
+  EXPECT_TRUE(MarkRun(7));
   EXPECT_TRUE(past().missed_run);
 
   proxy_.Set(Proxy::Writes::kAreHeld);
   *end = 100;
-  EXPECT_FALSE(await(&EtcdRecorder::MarkJournal));
-  EXPECT_TRUE(await(&EtcdRecorder::MarkRun));
+  EXPECT_FALSE(Await(&EtcdRecorder::MarkJournal));
+  EXPECT_TRUE(MarkRun(7));
   const auto check = [](auto& recorder, auto done) { recorder.CheckMarks(false, std::move(done)); };
-  EXPECT_FALSE(await(check));
+  EXPECT_FALSE(Await(check));
   proxy_.Set(Proxy::Writes::kPass);
-  EXPECT_TRUE(await(check));
-  EXPECT_TRUE(await(&EtcdRecorder::MarkJournal));
+  EXPECT_TRUE(Await(check));
+  EXPECT_TRUE(Await(&EtcdRecorder::MarkJournal));
   EXPECT_EQ(past().durable_end, 100);
+}
+
+TEST_F(EtcdRecorderTest, ARunsMarkCoversOnlyTheRangesThatItOutdatesOnFormerFolders) {
+  Disk real;
+  EXPECT_FALSE(MissedRun(real));
+  Disk stand_in{.pair_id = real.pair_id - 1};
+  ASSERT_TRUE(StartOn(stand_in).ok());
+  const auto refilled = std::make_shared<std::atomic<bool>>();
+  recorder_->Start([] { return 100; },
+                   [refilled] { return std::vector<RangeId>{7, *refilled ? 8U : 7U}; });
+  EXPECT_TRUE(MarkRun(7));
+  EXPECT_TRUE(recorder_->IsRunMarked());
+
+  proxy_.Set(Proxy::Writes::kAreHeld);
+  *refilled = true;
+  EXPECT_FALSE(MarkRun(8));
+  EXPECT_FALSE(recorder_->IsRunMarked());
+  EXPECT_TRUE(MarkRun(7));
+  proxy_.Set(Proxy::Writes::kPass);
+  EXPECT_TRUE(MarkRun(8));
+  EtcdRecorder next(etcd_.endpoints(), "cluster", "memory-0", 9);
+  EXPECT_EQ(next.ReadMark(real.pair_id, real.run).value().outdated, (std::set<RangeId>{7, 8}));
+}
+
+TEST_F(EtcdRecorderTest, AMarkIsMissingUnlessItNamesTheFoldersInTheirCluster) {
+  const auto is_missing = [this](const std::string& cluster_id, const Disk& disk) {
+    EtcdRecorder recorder(etcd_.endpoints(), cluster_id, "memory-0", 9);
+    return recorder.ReadMark(disk.pair_id, disk.run).value().is_missing;
+  };
+  Disk real;
+  Disk stand_in{.pair_id = real.pair_id - 1};
+  EXPECT_TRUE(is_missing("cluster", real));
+  ASSERT_TRUE(StartOn(real).ok());
+  EXPECT_FALSE(is_missing("cluster", real));
+  EXPECT_TRUE(is_missing("another", real));
+  EXPECT_TRUE(is_missing("cluster", stand_in));
+  ASSERT_TRUE(StartOn(stand_in).ok());
+  EXPECT_FALSE(is_missing("cluster", real));
+}
+
+TEST_F(EtcdRecorderTest, TheDiskNotesOnlyAMarkThatEtcdHasConfirmed) {
+  for (const Proxy::Writes writes : {Proxy::Writes::kPass, Proxy::Writes::kAreHeld}) {
+    uint64_t noted = 0;
+    Start();
+    proxy_.Set(writes);
+    recorder_->Start([end = start_] { return end; }, NoRanges, [&](uint64_t end) { noted = end; });
+    recorder_->Stop(/*token=*/0);
+    EXPECT_EQ(noted, writes == Proxy::Writes::kPass ? start_ : 0);
+  }
 }
 
 TEST_F(EtcdRecorderTest, AStopsWriteDoesNotLandAfterTheNextStart) {

@@ -9,7 +9,7 @@
 #include "common/base/check.h"
 #include "common/base/keys.h"
 #include "common/io/disk/posix_disk.h"
-#include "memory/node/journal_mark.h"
+#include "control/etcd/journal_mark.h"
 #include "memory/node/migration.h"
 #include "memory/node/reserve.h"
 #include "memory/node/stored_lineage.h"
@@ -135,7 +135,7 @@ uint64_t Folders::ChoosePairId() const {
   // A half that was given up must not pass for the partner again.
   if (id != 0 && (files.pair_id == journal.pair_id || (files.used && journal.used))) return id;
   const bool inherited = files.used && journal.used && files.pair_id == 0;
-  constexpr uint64_t kLine = JournalMark::kInheritedPairIdMax;
+  constexpr uint64_t kLine = control::JournalMark::kInheritedPairIdMax;
   std::random_device random;
   return std::uniform_int_distribution<uint64_t>(inherited ? 1 : kLine + 1,
                                                  inherited ? kLine : UINT64_MAX)(random);

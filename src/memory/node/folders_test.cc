@@ -9,7 +9,7 @@
 #include "common/base/check.h"
 #include "common/io/disk/posix_disk.h"
 #include "common/io/disk/temporary_folder.h"
-#include "memory/node/journal_mark.h"
+#include "control/etcd/journal_mark.h"
 
 namespace weir::node {
 namespace {
@@ -356,7 +356,7 @@ TEST_F(MigrationTest, GoesOnAfterACrashInEitherHalf) {
       ASSERT_FALSE(Adopted("data", "fast").ok());
       Unblock(half);
       EXPECT_THAT(Refusal("data", "fast", {.journal_is_short = true}), HasSubstr("seems older"));
-      EXPECT_LE(Adopted("data", "fast")->pair_id(), JournalMark::kInheritedPairIdMax);
+      EXPECT_LE(Adopted("data", "fast")->pair_id(), control::JournalMark::kInheritedPairIdMax);
     }
   }
 }
@@ -364,7 +364,7 @@ TEST_F(MigrationTest, GoesOnAfterACrashInEitherHalf) {
 TEST_F(MigrationTest, OnlyFoldersThatWereUsedWithoutIdsInheritAMarkWithoutOne) {
   const auto inherits = [&] {
     Use("data", "fast");
-    return Open("data", "fast")->pair_id() <= JournalMark::kInheritedPairIdMax;
+    return Open("data", "fast")->pair_id() <= control::JournalMark::kInheritedPairIdMax;
   };
   EXPECT_FALSE(inherits());
   Make({{"pair", 9}}, {{"pair", 9}});

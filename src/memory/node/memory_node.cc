@@ -169,6 +169,10 @@ class MemoryNode final : public Node {
         .flushers = flushers_,
         .mergers = mergers_,
         .journal_durable_end = past->durable_end,
+        .mark_is_missing = past->is_missing,
+        .marked_doubt = past->doubt,
+        .pair_id = folders_.pair_id(),
+        .start = membership_->start(),
         .journal_offset_min = past->latest_end,
         .outdated_ranges = {past->outdated.begin(), past->outdated.end()},
         .missed_run = past->missed_run || folders_.lost(),
@@ -177,17 +181,17 @@ class MemoryNode final : public Node {
         .has_run_number = folders_.run() != 0,
         .approve = [this](const replica::Findings& findings) { return Approve(findings); },
         .take_token =
-            [this] {
-              return recorder_->TakeToken([this](uint64_t run) { return folders_.Renew(run); });
+            [this](uint32_t doubt) {
+              return recorder_->TakeToken(std::bind_front(&Folders::Renew, &folders_), doubt);
             },
         .leave_mark =
-            [this](auto done) {
+            [this](RangeId range, auto done) {
               options_.node.ack_disk ? recorder_->MarkJournal(std::move(done))
-                                     : recorder_->MarkRun(std::move(done));
+                                     : recorder_->MarkRun(range, std::move(done));
             },
         .check_marks =
             [this](bool anew, auto done) {
-              const bool needs_none = !options_.node.ack_disk && recorder_->run_marked();
+              const bool needs_none = !options_.node.ack_disk && recorder_->IsRunMarked();
               needs_none ? done(true) : recorder_->CheckMarks(anew, std::move(done));
             },
         .level = [this] { return folders_.level(); },
@@ -202,7 +206,8 @@ class MemoryNode final : public Node {
     folders_.RaiseLevel(membership_->level()).IgnoreError();
     membership_->lineage_keeper().SaveBy(std::bind_front(&Folders::SaveLineage, &folders_));
     recorder_->Start([this] { return service_->journal_durable_end(); },
-                     [this] { return HeldRanges(); });
+                     [this] { return HeldRanges(); },
+                     [this](uint64_t end) { service_->NoteMark(end).IgnoreError(); });
     folder_watch_.emplace(folders_, *service_);
     lease_monitor_.emplace(
         lease_loop_, service_->replica_sets(),

@@ -42,10 +42,7 @@ absl::StatusOr<Superblock> LoadSuperblock(io::Disk& disk, const std::string& fol
 }
 
 absl::Status SaveSuperblock(io::Disk& disk, const Superblock& block) {
-  const std::string contents = Encoded(block);
-  const absl::Status overwritten =
-      io::OverwriteTwinFile(disk, kSuperblockFiles, contents, absl::DataLossError("not whole"));
-  return overwritten.ok() ? overwritten : io::SaveTwinFile(disk, kSuperblockFiles, contents);
+  return io::RenewTwinFile(disk, kSuperblockFiles, Encoded(block));
 }
 
 absl::Status SaveFirstCopy(io::Disk& disk, const Superblock& block) {

@@ -1,5 +1,7 @@
 #include "memory/replica/call_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/base/counter.h"
 #include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
@@ -131,7 +133,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup, wire::RaiseLevel>();
-  Offer<wire::Purge, wire::CheckMarks>();
+  Offer<wire::Purge, wire::CheckMarks, wire::TrustDisks>();
   OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison, wire::LeaveMark>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
     server_.Reply(to, steady_time_.Read());
@@ -185,10 +187,20 @@ void CallServer::Handle(ReplyTo to, const wire::RaiseLevel& request) {
                         "that level needs a later release of the memory node");
   }
   if (request.level <= node_.environment.level()) return server_.Reply(to, rpc::Done{});
+  SaveAndReply(to, [this, request] { return node_.environment.raise_level(request.level); });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::TrustDisks& request) {
+  if (request.boot_id != node_.continuity.boot_id()) {
+    return server_.Fail(to, Code::kRevoked, "the node has restarted");
+  }
+  spdlog::warn("an operator vouches that this node runs on its latest disks");
+  SaveAndReply(to, [this] { return node_.evidence_file.EndDoubt(); });
+}
+
+void CallServer::SaveAndReply(ReplyTo to, absl::AnyInvocable<absl::Status()> save) {
   context_.offloader.Run(
-      node_.environment.flushers,
-      [this, request] { return node_.environment.raise_level(request.level); },
-      [this, to](const absl::Status& saved) {
+      node_.environment.flushers, std::move(save), [this, to](const absl::Status& saved) {
         saved.ok() ? server_.Reply(to, rpc::Done{})
                    : server_.Fail(to, Code::kDamaged, std::string(saved.message()));
       });
@@ -342,8 +354,8 @@ void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica
   server_.Reply(to, Grant(replica, request));
 }
 
-void CallServer::Handle(ReplyTo to, const wire::LeaveMark& /*request*/, Replica& /*replica*/) {
-  node_.environment.leave_mark(ReplyingOnMark(to));
+void CallServer::Handle(ReplyTo to, const wire::LeaveMark& /*request*/, Replica& replica) {
+  node_.environment.leave_mark(replica.id(), ReplyingOnMark(to));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CheckMarks& request) {

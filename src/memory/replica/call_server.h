@@ -47,6 +47,9 @@ class CallServer {
   void ReplyOnceDurable(rpc::ReplyTo to, Reply reply);
   absl::AnyInvocable<void(bool)> ReplyingOnMark(rpc::ReplyTo to);
 
+  // Runs it on another thread, and replies with its outcome.
+  void SaveAndReply(rpc::ReplyTo to, absl::AnyInvocable<absl::Status()> save);
+
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
@@ -54,6 +57,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::WriteOff& request);
   void Handle(rpc::ReplyTo to, const wire::Purge& request);
   void Handle(rpc::ReplyTo to, const wire::CheckMarks& request);
+  void Handle(rpc::ReplyTo to, const wire::TrustDisks& request);
   void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);

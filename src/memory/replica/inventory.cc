@@ -68,7 +68,7 @@ wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request)
       .log_bytes_max = arena.budget(Use::kLog),
       .disk_bytes_usable = WholeBytes(node.disk_usable),
       .disk_bytes_for_puts = node.disk_refuses_puts() ? 0 : WholeBytes(node.disk_for_puts),
-      .continuity = node.continuity,
+      .continuity = node.ContinuityWithDoubt(),
       .disk_trouble = DiskTrouble(node),
       .fetched_bytes = node.fetched_bytes,
       .lost_checkpoints = !node.engine->LostRanges().empty(),

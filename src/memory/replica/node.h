@@ -14,12 +14,14 @@
 #include "memory/replica/maintenance/import_watch.h"
 #include "memory/replica/repair/import_shelf.h"
 #include "memory/replica/restart/disk_id_file.h"
+#include "memory/replica/restart/evidence_file.h"
 #include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
 #include "memory/replica/service.h"
 #include "memory/replica/summons_relay.h"
 #include "memory/store/engine.h"
 #include "protocol/pool/regions.h"
+#include "protocol/topology/seen_marks.h"
 #include "protocol/wire/continuity.h"
 
 namespace weir::replica {
@@ -68,6 +70,10 @@ class Node {
     return std::max<journal::Offset>(journal_wanted_from, journal ? journal->deleted_below() : 0);
   }
 
+  wire::Continuity ContinuityWithDoubt() const {
+    return {continuity.disk_id, continuity.boot_ids, {evidence_file.doubt()}};
+  }
+
   // Books that much of the rate for paced copies, and says when it may be used.
   Instant BookCopy(Instant now, uint64_t bytes);
 
@@ -75,7 +81,9 @@ class Node {
   const Options options;
   const uint64_t seed;
   const std::unique_ptr<pool::Regions> regions;
-  wire::Continuity continuity;  // Changes only during recovery.
+  wire::Continuity continuity;  // Without the doubt. It changes only during recovery.
+  JournalPoint began;           // Likewise.
+  EvidenceFile evidence_file{environment.files};
   DiskIdFile disk_id_file{environment.files};
   MarkArchive mark_archive{environment.files};
   Receipts receipts;  // Not thread-safe.

@@ -27,6 +27,17 @@ Counter discards("weir_replica_discards_total", "Replicas that gave up all they 
 
 }  // namespace
 
+// An owner names a boot id behind all that has committed. So a copy that has applied one from after
+// the node's doubt lacks nothing that an old disk could have cost it.
+Standing Replica::standing() const {
+  const uint32_t doubt = node_.evidence_file.doubt();
+  if (standing_ != Standing::kRestarted || doubt == 0) return standing_;
+  const log::Identity* named =
+      log::FindIdentity(contents_->state().identities.latest, node_.environment.name);
+  const bool is_vouched = named != nullptr && !wire::Continuity::Doubts(doubt, named->boot_id);
+  return is_vouched ? Standing::kRestarted : Standing::kUnvouched;
+}
+
 bool Replica::IsOutdated(const wire::Fence& fence) const {
   if (fence.take_over) return fence.epoch <= promised_;
   return fence.epoch < promised_ ||
@@ -54,15 +65,15 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   Demote(fence.standing_max);
   wire::Fence::Reply reply{.granted = true,
                            .promised = promised_,
-                           .standing = standing_,
+                           .standing = standing(),
                            .forgotten = forgotten(),
-                           .continuity = node_.continuity,
+                           .continuity = node_.ContinuityWithDoubt(),
                            .removal_mark = removal_mark_,
                            .ack_disk = node_.options.ack_disk,
                            .previous_promise = previous_promise,
                            .outvoted = credence_.outvoted};
+  if (fence.take_over) reply.began = {node_.began};
   if (contents_) {
-    reply.started_unmarked = {node_.environment.journal_durable_end == 0};
     std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
     if (!failure_.empty()) return {};
@@ -314,6 +325,10 @@ void Replica::ReturnSegments() {
 void Replica::ClearForgetful() {
   if (standing_ == Standing::kVoter) return;
   standing_ = Standing::kRestarted;
+  // So that a replay applies the record that vouches for it.
+  if (node_.evidence_file.doubt() != 0) {
+    Journal(EntryKind::kCommit, Encoded(contents_->state().history.end));
+  }
   Journal(EntryKind::kRejoin, Encoded(contents_->applied(), promised_));
 }
 
@@ -456,7 +471,7 @@ wire::ReplicaSummary Replica::Summary() {
   const uint64_t bytes = stats.active_bytes + stats.immutable_bytes + stats.file_bytes;
   return {
       .route = {contents_->state().range, promised_, holder_},
-      .standing = standing_,
+      .standing = standing(),
       .applied = contents_->applied(),
       .bytes = bytes,
       .debt_bytes = stats.debt_bytes,

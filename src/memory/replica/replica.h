@@ -52,7 +52,7 @@ class Replica {
   }
 
   RangeId id() const { return id_; }
-  wire::Standing standing() const { return standing_; }
+  wire::Standing standing() const;
   Epoch promised() const { return promised_; }
   // Who holds that promise; no one if it is from before a restart or a split.
   const LaneId& holder() const { return holder_; }
@@ -270,7 +270,7 @@ class Replica {
   const RangeId id_;
   std::mutex mutex_;
 
-  wire::Standing standing_ = wire::Standing::kEmpty;
+  wire::Standing standing_ = wire::Standing::kEmpty;  // Never kUnvouched: see standing().
   bool forgotten_ = false;  // It is empty, and a fence or the journal has said so.
   Epoch promised_ = 0;
   std::optional<CarriedPromise> carried_;

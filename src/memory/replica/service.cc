@@ -65,6 +65,8 @@ class MemoryService final : public Service {
 
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
+  absl::Status NoteMark(uint64_t end) override { return node_.evidence_file.NoteMark(end); }
+
   bool HasDiskTrouble() override { return !DiskTrouble(node_).empty(); }
 
   absl::Status CheckJournalFiles() override { return node_.journal->CheckFiles(); }

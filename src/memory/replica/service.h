@@ -62,6 +62,11 @@ struct Environment {
   io::Executor& mergers;         // Merges, paced copies, repairs and the scrub, at low priority.
   // A journal_durable_end() of this node's past, kept elsewhere. It unmasks an old disk.
   uint64_t journal_durable_end = 0;
+  bool mark_is_missing = false;  // Nothing is kept elsewhere of these disks.
+  uint32_t marked_doubt = 0;     // What take_token() was last given for them.
+  // Of these disks and this process, as its marks name them.
+  uint64_t pair_id = 0;
+  uint64_t start = 0;
   // If the node has run on other disks since these: where their journal ended, and what they held.
   uint64_t journal_offset_min = 0;
   std::vector<RangeId> outdated_ranges;
@@ -77,11 +82,11 @@ struct Environment {
     return absl::OkStatus();
   };
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
-  // is none. Open() calls it once, and fails if it does.
-  std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
+  // is none. It leaves the node's latest doubt there. Open() calls it once, and fails if it does.
+  std::function<absl::StatusOr<uint64_t>(uint32_t doubt)> take_token = [](uint32_t) { return 0; };
   // Has what is kept elsewhere unmask any disk that lacks something that the node has acknowledged
-  // so far, and says on any thread whether it does. Thread-safe. It must not block.
-  std::function<void(absl::AnyInvocable<void(bool)>)> leave_mark;
+  // of that range, and says on any thread whether it does. Thread-safe. It must not block.
+  std::function<void(RangeId, absl::AnyInvocable<void(bool)>)> leave_mark;
   // Likewise says whether that would succeed now. See wire::CheckMarks.
   std::function<void(bool anew, absl::AnyInvocable<void(bool)>)> check_marks;
   // The level that the disks are durably marked with, and a blocking way to raise it. Thread-safe.
@@ -129,6 +134,9 @@ class Service {
 
   // Never falls, unless the journal's disk is damaged or swapped. Thread-safe.
   virtual uint64_t journal_durable_end() = 0;
+  // Saves that such a value is durably kept elsewhere, so that a start which is given less
+  // distrusts its disks. Thread-safe. It blocks.
+  virtual absl::Status NoteMark(uint64_t journal_durable_end) = 0;
   virtual bool HasDiskTrouble() = 0;
 
   // Both are thread-safe. The first blocks, and does what Journal::CheckFiles() does. The

@@ -31,6 +31,7 @@ struct Copy {
 //     Any other voter's reply is outdated, or comes from a disk that was rolled back.
 //   - A node that holds nothing has lost nothing if its disk id is older than the range. It is then
 //     a member whose log is empty, and a voter if its boot id is that old too.
+//   - Missing evidence counts against it. If it has since started without any, it is unvouched.
 wire::Standing Judge(std::string_view node, const Copy& copy, const log::Identities& identities);
 
 }  // namespace weir::quorum

@@ -28,6 +28,7 @@ Verdict Classify(const Evidence& evidence, const Names& members) {
                   : standing == Standing::kRestarted ? verdict.restarted
                                                      : verdict.lost;
     list.push_back(node);
+    if (standing == Standing::kUnvouched) verdict.unvouched.push_back(node);
   }
   // A silent one may have the log that shows the empty ones to have lost nothing.
   verdict.kind = verdict.silent.empty() ? kClosed : kSilent;

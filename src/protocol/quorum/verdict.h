@@ -36,6 +36,8 @@ struct Verdict {
   };
 
   bool adoptable() const { return kind < Kind::kSilent; }
+  // Those that are lost whatever an operator says.
+  size_t surely_lost_count() const { return lost.size() - unvouched.size(); }
 
   Kind kind = Kind::kSilent;
   // The node with the log to adopt, or else with the best one. Empty if none has a log.
@@ -43,7 +45,8 @@ struct Verdict {
   // The members of the set at the end of that log, by how they count.
   Names voters;
   Names restarted;
-  Names lost;  // They have lost writes, or are silent and declared lost.
+  Names lost;       // They may have lost writes, or are silent and declared lost.
+  Names unvouched;  // Those of the lost that an operator's word would make restarted.
   Names silent;
   // If it is adoptable, the members on whose answers that rests.
   Names basis;

@@ -18,6 +18,8 @@ log::Identities IdentitiesOf(bool old) {
   return identities;
 }
 
+constexpr uint64_t kDoubtful = uint64_t{7} << wire::Continuity::kDoubtShift;  // A boot id.
+
 const std::map<std::string, Copy, std::less<>> kCopies = {
     {"voter", {Standing::kVoter, false, {1, {1}}}},
     {"resumed", {Standing::kVoter, false, {1, {2, 1}}}},
@@ -26,7 +28,9 @@ const std::map<std::string, Copy, std::less<>> kCopies = {
     {"restarted", {Standing::kRestarted, false, {1, {2}}}},
     {"spared", {Standing::kRestarted, false, {2, {2}}}},  // Its node lost some other range.
     {"forgetful", {Standing::kForgetful, false, {2, {2}}}},
+    {"unvouched", {Standing::kUnvouched, false, {1, {kDoubtful}, {7}}}},
     // These hold nothing.
+    {"asleep-unvouched", {Standing::kEmpty, false, {1, {kDoubtful}, {7}}}},
     {"asleep", {Standing::kEmpty, false, {1, {1}}}},
     {"asleep-resumed", {Standing::kEmpty, false, {1, {2, 1}}}},
     {"asleep-restarted", {Standing::kEmpty, false, {1, {2}}}},
@@ -144,6 +148,23 @@ TEST(Decide, TwoLossesCloseTheRange) {
           {"wiped wiped wiped", kClosed},
           {"asleep wiped wiped", kClosed},
           {"silent wiped wiped", kSilent}});
+}
+
+TEST(Decide, AnUnvouchedCopyCountsAsLostAndMayStillBeTheBest) {
+  Expect({{"voter:1 voter:2 unvouched:3", kVoters, "b", "ab"},
+          {"restarted:1 restarted:2 unvouched:3", kAllButLost, "c", "abc"},
+          {"voter unvouched unvouched", kClosed},
+          {"voter unvouched wiped", kClosed},
+          {"voter unvouched declared", kClosed},
+          {"voter asleep-unvouched asleep-unvouched", kClosed}});
+  const Verdict verdict = Decide(EvidenceOf("unvouched asleep-unvouched forgetful"));
+  EXPECT_EQ(verdict.unvouched, (Names{"a", "b"}));
+  EXPECT_EQ(verdict.surely_lost_count(), 1);
+}
+
+TEST(Judge, ADoubtSaysNothingOfARangeThatWasMadeSince) {
+  const log::Identities made_since{.founders = {{"a", 1, kDoubtful + 1}}};
+  EXPECT_EQ(Judge("a", kCopies.at("asleep-unvouched"), made_since), Standing::kRestarted);
 }
 
 TEST(Decide, ANodeThatSleptThroughTheSplitHasLostNothing) {

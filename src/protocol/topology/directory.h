@@ -12,6 +12,7 @@
 #include "protocol/topology/past_commits.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route_map.h"
+#include "protocol/topology/seen_marks.h"
 
 namespace weir {
 
@@ -138,20 +139,7 @@ class Directory {
     return lost_.contains(node);
   }
 
-  // etcd has lost some journal marks, or for now it cannot be asked whether it has.
-  void NoteLostMarks() {
-    const std::lock_guard lock(mutex_);
-    routes_at_loss_of_marks_ = routes_;
-  }
-  void SetMarksUnknown(bool unknown) { marks_unknown_ = unknown; }
-
-  // Whether etcd may have lost marks since a log with that key had reached that epoch.
-  bool MayHaveLostMarks(std::string_view key, Epoch epoch) const {
-    const std::lock_guard lock(mutex_);
-    const RouteMap::Entry& route = routes_at_loss_of_marks_.Find(key);
-    return marks_unknown_ || (route && route->epoch >= epoch);
-  }
-
+  SeenMarks& seen_marks() { return seen_marks_; }
   PastCommits& past_commits() { return past_commits_; }
   Isolation& isolation() { return isolation_; }
 
@@ -182,8 +170,7 @@ class Directory {
   }
 
   Isolation isolation_;
-  RouteMap routes_at_loss_of_marks_;
-  std::atomic<bool> marks_unknown_ = false;
+  SeenMarks seen_marks_;
   PastCommits past_commits_;
   mutable std::mutex mutex_;
   std::map<std::string, std::string> addresses_;

@@ -43,6 +43,7 @@ enum class ReplicaCall : uint8_t {
   kRaiseLevel = 26,
   kAttend = 30,
   kSummon = 31,
+  kTrustDisks = 50,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than
@@ -52,6 +53,9 @@ enum class Standing : uint8_t {
   kRestarted = 1,  // In quarantine. As far as it knows, it lost nothing.
   kForgetful = 2,  // In quarantine, and known to have perhaps lost acknowledged writes.
   kEmpty = 3,      // It holds nothing of the range.
+  // In quarantine, and nothing shows that its disk is not an old one. It counts as lost until it
+  // has caught up or an operator vouches for it. Release 0.4.1 counts any unknown value as lost.
+  kUnvouched = 4,
 };
 
 struct ReplicaSummary {

@@ -25,6 +25,16 @@ struct CheckMarks {
   WEIR_FIELDS(anew)
 };
 
+// An operator's word that the node runs on its latest disks, which ends its Continuity::doubt. It
+// is durable before the reply.
+struct TrustDisks {
+  static constexpr ReplicaCall kType = ReplicaCall::kTrustDisks;
+  using Reply = rpc::Done;
+
+  Fixed64 boot_id;  // A later one may run on other disks, and answers kRevoked.
+  WEIR_FIELDS(boot_id)
+};
+
 // Asks a lane how far its node has seen the range's log commit. Zeros if it never served the range.
 struct RecallCommit {
   static constexpr OwnerCall kType = OwnerCall::kRecallCommit;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/log/removal_mark.h"
+#include "protocol/topology/seen_marks.h"
 #include "protocol/wire/inventory_calls.h"
 #include "protocol/wire/owner_calls.h"
 #include "weir/types.h"
@@ -85,11 +86,13 @@ struct Fence {
     Room room;
     uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
     bool outvoted = false;         // See Credence.
-    // The node found no mark in etcd at its start, so it could not have noticed an old disk.
-    Since<13, bool, IfUnknown::kOmit> started_unmarked;
+    Since<13, bool, IfUnknown::kOmit> started_unmarked;  // Only release 0.4.1 sets or reads it.
+    Since<14, JournalPoint, IfUnknown::kOmit> began;     // For a take-over: as of the node's start.
+    // For so long at least, no owner has written to this copy or confirmed a read by it.
+    Since<14, uint64_t, IfUnknown::kOmit> unused_for_us;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
-                tail, room, level, outvoted, started_unmarked)
+                tail, room, level, outvoted, started_unmarked, began, unused_for_us)
   };
 
   static constexpr size_t kTailSizeMax = 64 * kKiB;

@@ -54,7 +54,7 @@ Lines Messages() {
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, CountClears,
                      Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile, FetchRows>();
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
-  schema.AddMessages<RecallCommit, LeaveMark, CheckMarks>();
+  schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks>();
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});
   schema.Add(io::Bundle::Kind{});

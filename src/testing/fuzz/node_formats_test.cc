@@ -4,10 +4,11 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include "control/etcd/journal_mark.h"
 #include "memory/journal/format.h"
-#include "memory/node/journal_mark.h"
 #include "memory/node/superblock.h"
 #include "memory/replica/restart/clean_stop.h"
+#include "memory/replica/restart/evidence_file.h"
 #include "testing/fuzz/sample.h"
 
 namespace weir::fuzz {
@@ -71,6 +72,14 @@ TEST(NodeFormats, ReadsTheGoldenArchiveAndTheDiskIdThatNamesIt) {
   EXPECT_THAT(archive.Find(7).value(), testing::FieldsAre(3, 1000, "ab"));
 }
 
+TEST(NodeFormats, ReadsTheGoldenEvidence) {
+  io::MemoryDisk disk;
+  Fill(disk, SmallFiles({{"node-evidence", "01ac020701"}}));
+  EXPECT_THAT(replica::EvidenceFile(disk).Load().value(), testing::FieldsAre(1, 300, 7, true));
+  const std::string mark = R"({"cluster":"c","doubt":7,"durable_end":300,"version":2})";
+  EXPECT_EQ(control::JournalMark::Parse("key", mark).value().doubt, 7);
+}
+
 TEST(NodeFormats, ReadsTheGoldenCleanStops) {
   io::MemoryDisk disk;
   Fill(disk, SmallFiles({{"node-stopped-cleanly",
@@ -113,10 +122,13 @@ TEST(NodeFormats, ReadsTheGoldenExtentAndItsReceipt) {
 }
 
 TEST(NodeFormats, ReadsTheGoldenMarksAndNoNewerOne) {
-  const auto parse = [](const std::string& json) { return node::JournalMark::Parse("key", json); };
-  const node::JournalMark first = parse(R"({"cluster":"c","durable_end":9,"version":1})").value();
+  const auto parse = [](const std::string& json) {
+    return control::JournalMark::Parse("key", json);
+  };
+  const control::JournalMark first =
+      parse(R"({"cluster":"c","durable_end":9,"version":1})").value();
   EXPECT_TRUE(first.cluster_id == "c" && first.durable_end == 9 && first.token == 0);
-  const node::JournalMark second =
+  const control::JournalMark second =
       parse(R"({"cluster":"c","durable_end":9,"token":"ff00000000000022","version":2})").value();
   EXPECT_TRUE(second.cluster_id == "c" && second.durable_end == 9);
   EXPECT_EQ(second.token, 0xff00000000000022);

@@ -20,6 +20,12 @@ absl::Status OverwriteTwinFile(Disk& disk, const TwinNames& names, std::string_v
   return OverwriteSmallFile(disk, names[0], contents);
 }
 
+absl::Status RenewTwinFile(Disk& disk, const TwinNames& names, std::string_view contents) {
+  const absl::Status overwritten =
+      OverwriteTwinFile(disk, names, contents, absl::DataLossError("not whole"));
+  return overwritten.ok() ? overwritten : SaveTwinFile(disk, names, contents);
+}
+
 absl::StatusOr<TwinFile> LoadTwinFile(Disk& disk, const TwinNames& names) {
   std::vector<std::string> copies;
   std::vector<absl::Status> faults;

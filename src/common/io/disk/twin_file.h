@@ -15,6 +15,8 @@ absl::Status SaveTwinFile(Disk& disk, const TwinNames& names, std::string_view c
 // one damaged. Returns the shortage if the first is damaged already, or either is missing.
 absl::Status OverwriteTwinFile(Disk& disk, const TwinNames& names, std::string_view contents,
                                const absl::Status& shortage);
+// Overwrites both copies if it finds them whole, which needs no room, and saves them anew if not.
+absl::Status RenewTwinFile(Disk& disk, const TwinNames& names, std::string_view contents);
 
 struct TwinFile {
   std::string contents;

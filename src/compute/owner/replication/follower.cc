@@ -87,6 +87,7 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   }
   if (standing == Standing::kForgetful) once_held_ = 0;
   Begin(fenced, /*votes=*/standing == Standing::kVoter);
+  if (standing != Standing::kVoter) link_.attached_round = log_.NextRound();
   log_.OnFollowerChanged();
 }
 
@@ -373,9 +374,6 @@ void Follower::RequestMark() {
     --link_.marks_pending;
     if (result.ok()) {
       link_.marked = std::max(link_.marked, asked);
-    } else if (result.code == rpc::Code::kUnsupported) {
-      // Release 0.3.0 cannot be asked, and must serve while its peers restart for an upgrade.
-      link_.marked = link_.mark_asked = UINT64_MAX;
     } else {
       link_.mark_asked = link_.marked;
       link_.next_mark = lane_.loop.now() + kMarkRetry;
@@ -439,7 +437,8 @@ void Follower::Request(Need need) {
 }
 
 void Follower::EndQuarantineIfDue() {
-  if (link_.rejoining || held() < link_.rejoin_target || log_.commit() < link_.enrolled_at) return;
+  if (link_.rejoining || held() < link_.rejoin_target) return;
+  if (written() < link_.enrolled_at || log_.commit() < link_.enrolled_at) return;
   link_.rejoining = true;
   wire::Advance advance = NextAdvance();
   advance.end_quarantine = true;

@@ -92,6 +92,8 @@ class Follower final : Peer::Subscriber {
   std::optional<Position> needs_from() const;
   // The last round in which its ticket was seen to work.
   uint64_t confirmed_round() const { return link_.confirmed_round; }
+  // If it was attached in quarantine: a round that began after its fence.
+  uint64_t attached_round() const { return link_.attached_round; }
 
  private:
   enum class Phase : uint8_t { kDetached, kFenced, kSyncing, kStreaming };
@@ -128,12 +130,13 @@ class Follower final : Peer::Subscriber {
     bool starved = false;  // It refused room for a record in the log.
     Segments segments;
 
-    // To leave quarantine it must hold the first, and the log must have committed to the second,
+    // To leave quarantine it must hold both, and the log must have committed to the second,
     // which names its boot id. Unless it was part of the take-over, that takes a majority
     // without it, so no later owner can be relying on a fence that it has forgotten.
     Position rejoin_target = 0;
     Position enrolled_at = 0;
     bool rejoining = false;
+    uint64_t attached_round = 0;
 
     Position mark_asked = 0;
     size_t marks_pending = 0;

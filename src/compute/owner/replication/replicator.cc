@@ -361,11 +361,15 @@ bool Replicator::CompleteIsDue() const {
 
 // One in quarantine will do, as a take-over that lacks voters reads the log of every member.
 // But it would not ask a newcomer, if two disks went back to before the record that adds it.
+// And one in quarantine may have forgotten its promise to a later owner, whom the other two would
+// then know of. So it counts only once a quorum has confirmed this owner since its fence.
 Position Replicator::HeldByThree() const {
   std::array<Position, wire::kReplicaCount> highest{};  // Descending.
   for (const Follower& follower : followers_) {
     const bool is_known = &follower != newcomer_ || commit_ >= newcomer_added_at_;
-    Position held = follower.member() && is_known ? follower.held() : 0;
+    const bool is_ours =
+        follower.counts() || OnMajority(&Follower::confirmed_round) >= follower.attached_round();
+    Position held = follower.member() && is_known && is_ours ? follower.held() : 0;
     for (Position& place : highest) {
       if (held > place) std::swap(held, place);
     }

@@ -311,8 +311,7 @@ wire::OwnedRange Claim::Report() {
     // One that may never be founded must not hide the range that it is to replace.
     const Epoch joined = take_.found ? 0 : take_.range.joined;
     const Descriptor range{.id = id(), .bounds = bounds(), .joined = joined};
-    return {.route = {range, take_.epoch, lane_.options.lane_id},
-            .awaited_owner = {takeover_ ? takeover_->awaited_owner() : ""}};
+    return {.route = {range, take_.epoch, lane_.options.lane_id}};
   }
   if (const std::optional<Route> heard = lane_.directory.Find(bounds().start)) {
     HearOfEpoch(heard->epoch);

@@ -333,7 +333,7 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
   const bool falls_short = best != nullptr && best->history.rank() < evidence_.committed;
   const bool of_own_commit = falls_short && evidence_.committed == own_commit_;
   // One replica may merely have lagged, so it is not marked until the rest have been heard.
-  sole_witness_ = of_own_commit && verdict.lost.size() < 2 &&
+  sole_witness_ = of_own_commit && verdict.surely_lost_count() < 2 &&
                   verdict.silent.size() <= (best->range.replicas.size() - 1) / 2;
   if ((falls_short && AllAccountedFor(of_own_commit ? take_.range.replicas : nodes_)) ||
       (verdict.adoptable() && (IsBarredBySuccessorRange(prior_route_, log) ||
@@ -345,6 +345,8 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
     return RetrySoon("most of its replicas have yet to apply the split that makes it");
   } else if (!all_heard) {
     return RetrySoon(obstacle_);
+  } else if (verdict.surely_lost_count() < 2 && !verdict.unvouched.empty()) {
+    return RetrySoon("nothing shows that its replicas' disks are not old ones; see `weir status`");
   }
   RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
 }
@@ -365,7 +367,8 @@ void Takeover::LookForLaterLog(log::Rank rank) {
 // suffice.
 void Takeover::MarkStale(const quorum::Verdict& verdict) {
   stale_ = verdict.restarted;
-  if (stale_.size() + verdict.lost.size() >= 2) return;
+  stale_.insert(stale_.end(), verdict.unvouched.begin(), verdict.unvouched.end());
+  if (stale_.size() + verdict.surely_lost_count() >= 2) return;
   stale_.insert(stale_.end(), verdict.voters.begin(), verdict.voters.end());
 }
 
@@ -429,7 +432,19 @@ bool Takeover::MustAskLastOwner(const quorum::Verdict& verdict) const {
   return !asked_last_owner_ && !take_.found && !log.votes().QuorumPasses(has_run_on);
 }
 
+Takeover::Names Takeover::OldDisksIn(const quorum::Verdict& verdict) const {
+  Names old = verdict.basis;
+  std::erase_if(old, [&](const std::string& node) {
+    const bool is_known = Has(verdict.lost, node) && !Has(verdict.unvouched, node);
+    return is_known || HasRunOn(node, logs_.at(verdict.best)) ||
+           !lane_.directory.seen_marks().ShowOldDisk(node, fenced_.at(node).began.value);
+  });
+  return old;
+}
+
 void Takeover::AskLastOwner(const quorum::Verdict& verdict) {
+  stale_ = OldDisksIn(verdict);
+  if (!stale_.empty()) return RetrySoon("some of its replicas have old disks");
   phase_.Renew();
   retry_.Cancel();
   const log::RangeState& log = logs_.at(verdict.best);
@@ -445,14 +460,8 @@ void Takeover::AskLastOwner(const quorum::Verdict& verdict) {
       route->owner == lane_.options.lane_id) {
     return done({});
   }
-  obstacle_ = fmt::format(
-      "its replicas have restarted, and only {}, which is silent, could tell if their disks are "
-      "old. Wake or stop that node, or declare it lost",
-      route->owner.node);
-  const bool mark_was_missing = std::ranges::any_of(verdict.basis, [&](const std::string& node) {
-    return fenced_.at(node).started_unmarked.value && !HasRunOn(node, log);
-  });
-  last_owner_.emplace(lane_, *route, log.history.epoch(), mark_was_missing, phase_.Guard(done));
+  obstacle_ = "its replicas have restarted, and its last owner has yet to answer";
+  last_owner_.emplace(lane_, *route, phase_.Guard(done));
 }
 
 void Takeover::Recheck(const quorum::Verdict& verdict) {

@@ -52,8 +52,9 @@ struct Adoption {
 // most members vote, the lane has a route for the keys, and the epoch tells of no recovery that the
 // log lacks. They are also searched once for a later log, if it has long found none to adopt.
 //
-// If most members have restarted since the log last named them, their disks may be old ones. The
-// last owner is then asked how far the log had committed.
+// If most members have restarted since the log last named them, their disks may be old ones.
+// They are then compared with the marks that this node has seen, and the last owner is asked how
+// far the log had committed.
 //
 // A recovery order may have waited for any time. It expires if a copy of its keys has logged an
 // epoch above the recovery order's, or is of a later range than the recovery order's source. It
@@ -70,7 +71,6 @@ class Takeover {
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
-  std::string awaited_owner() const { return last_owner_ ? last_owner_->awaited() : ""; }
   // Of the latest attempt.
   Epoch epoch() const { return epoch_; }
   // Whether most replicas lack what this lane saw commit, and another lane could not tell.
@@ -106,6 +106,8 @@ class Takeover {
   // Whether the node is still in the run that the log names.
   bool HasRunOn(const std::string& node, const log::RangeState& log) const;
   bool MustAskLastOwner(const quorum::Verdict& verdict) const;
+  // Those of the basis that began with less than an earlier mark, and do not know it.
+  Names OldDisksIn(const quorum::Verdict& verdict) const;
   void AskLastOwner(const quorum::Verdict& verdict);
   void Recheck(const quorum::Verdict& verdict);
   void Adopt(const quorum::Verdict& verdict);

@@ -48,7 +48,7 @@ class Receipts {
   std::set<RangeId> OldCheckpoints() const;
   bool MissesCheckpoint() const { return !OldCheckpoints().empty(); }
   // Whether the start had no way to tell if that range's checkpoint is old. Release 0.2 issued no
-  // rounds.
+  // rounds, and a journal without room is trimmed before its round is durable.
   bool IsUnchecked(RangeId range) const { return unchecked_.contains(range); }
   // What the MarkArchive has reached in that disk id.
   uint64_t archive_generation() { return archive_generations_[disk_id()]; }

@@ -17,6 +17,8 @@ namespace {
 Counter gaps("weir_replica_journal_gaps_total", "Starts that found durable entries missing");
 Counter losses("weir_replica_losses_noticed_total",
                "Starts that found that the node may have lost something");
+Counter doubts("weir_replica_unvouched_starts_total",
+               "Starts that lacked the evidence that the node's disks are not old ones");
 Counter resumptions("weir_replica_resumptions_total", "Starts that resumed from a clean stop");
 
 absl::StatusOr<std::pair<CheckpointNote, std::optional<log::RangeState>>> ParseNote(
@@ -262,15 +264,40 @@ uint64_t DrawNonZero(const Node& node) {
   return std::max<uint64_t>(node.environment.call_loops.front()->Random(), 1);
 }
 
+// Why the start cannot tell whether the disks are old ones; null if it can.
+const char* MissingEvidence(Node& node, const EvidenceFile::Record& evidence) {
+  const Environment& environment = node.environment;
+  if (environment.mark_is_missing) return "etcd has no mark of these folders";
+  if (environment.journal_durable_end < evidence.marked_end) {
+    return "etcd's mark is older than one that it had confirmed, or node-evidence is damaged";
+  }
+  if (environment.marked_doubt != 0 && environment.marked_doubt != evidence.doubt) {
+    return "etcd's mark is from a start on another copy of these folders, which lacked evidence";
+  }
+  const auto is_unchecked = [&](Replica* replica) {
+    return replica->contents() != nullptr && node.receipts.IsUnchecked(replica->id());
+  };
+  return std::ranges::any_of(node.All(), is_unchecked) ? "a checkpoint has no receipt" : nullptr;
+}
+
+absl::Status BeginDoubt(Node& node, const char* cause) {
+  doubts.Add();
+  spdlog::warn(
+      "{}, so old disks would go unnoticed: each copy counts as lost until it has caught up",
+      cause);
+  const auto doubt = std::max<uint32_t>(static_cast<uint32_t>(DrawNonZero(node)), 1);
+  return node.evidence_file.BeginDoubt(doubt, node.environment.journal_durable_end);
+}
+
 void Resume(Node& node, const CleanStop& stop) {
   resumptions.Add();
   std::vector<Fixed64>& boot_ids = node.continuity.boot_ids;
   std::ranges::copy(stop.continuity.boot_ids, std::back_inserter(boot_ids));
   boot_ids.resize(std::min(boot_ids.size(), wire::Continuity::kBootIdCountMax));
   for (const RangeId range : stop.voters) {
-    if (node.receipts.IsUnchecked(range)) continue;
     Replica* replica = node.Find(range);
-    if (replica && replica->standing() == wire::Standing::kRestarted) replica->EndQuarantine();
+    if (replica == nullptr || replica->contents() == nullptr) continue;
+    if (replica->standing() != wire::Standing::kForgetful) replica->EndQuarantine();
   }
 }
 
@@ -282,6 +309,8 @@ absl::Status Recover(Node& node) {
   WEIR_TRY(stop.status());
   const absl::StatusOr<DiskIdFile::Record> stored = node.disk_id_file.Load();
   WEIR_TRY(stored.status());
+  const absl::StatusOr<EvidenceFile::Record> evidence = node.evidence_file.Load();
+  WEIR_TRY(evidence.status());
   const bool has_disk_id = stored->disk_id != 0;
   node.continuity = {has_disk_id ? stored->disk_id.value : DrawNonZero(node), {DrawNonZero(node)}};
 
@@ -290,6 +319,7 @@ absl::Status Recover(Node& node) {
   WEIR_TRY(node.log_archive.Load());
   const absl::StatusOr<journal::Offset> gap_end = ReplayJournal(node, {*stored, *stop, *reach});
   WEIR_TRY(gap_end.status());
+  node.began = {environment.pair_id, environment.start, node.journal->end()};
 
   const absl::StatusOr<bool> ack_memory = LoadAckMemory(environment.files);
   WEIR_TRY(ack_memory.status());
@@ -297,14 +327,22 @@ absl::Status Recover(Node& node) {
   // Under a new disk id, no range takes the node for a member that has yet to get its copy.
   const size_t mark_count_max = node.options.archived_mark_count_max;
   const bool forgets_marks = node.mark_archive.entries().size() > mark_count_max;
-  if (found.any() || forgets_marks) node.continuity.disk_id = DrawNonZero(node);
-  // Before the evidence of a loss goes away.
+  const char* missing_evidence = MissingEvidence(node, *evidence);
+  // Disks that never held anything need nobody's word, as they can do without their disk id.
+  const bool is_blank = node.receipts.disk_id() == 0 && node.All().empty();
+  if (found.any() || forgets_marks || (missing_evidence != nullptr && is_blank)) {
+    node.continuity.disk_id = DrawNonZero(node);
+  }
+  // Both before the signs go away.
+  if (missing_evidence != nullptr && !is_blank) WEIR_TRY(BeginDoubt(node, missing_evidence));
   WEIR_TRY(SaveDiskId(node, *stored, found));
+  const uint32_t doubt = node.evidence_file.doubt();
   // The record of a stop becomes that file below, as a full device may give no new one.
   if (*ack_memory == node.options.ack_disk && (*ack_memory || !*stop))
     WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
-  const absl::StatusOr<uint64_t> token = environment.take_token();
+  const absl::StatusOr<uint64_t> token =
+      environment.take_token(doubt != 0 ? doubt : evidence->doubt);
   WEIR_TRY(token.status());
   if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
@@ -317,7 +355,12 @@ absl::Status Recover(Node& node) {
   if (forgets_marks || (found.old_data && node.mark_archive.generation() > 0)) {
     node.mark_archive.Save().IgnoreError();  // Or else the next save has that effect.
   }
-  if (*stop && *token != 0 && *token == (*stop)->token() &&
+  if (doubt != 0) {
+    Fixed64& boot_id = node.continuity.boot_ids.front();
+    boot_id =
+        uint64_t{doubt} << wire::Continuity::kDoubtShift | static_cast<uint32_t>(boot_id.value);
+  }
+  if (*stop && *token != 0 && *token == (*stop)->token() && missing_evidence == nullptr &&
       (*stop)->continuity.disk_id == node.continuity.disk_id) {
     Resume(node, **stop);
   }

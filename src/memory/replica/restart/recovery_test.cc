@@ -1,7 +1,6 @@
 #include "memory/replica/restart/recovery.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "common/rpc/test_loop.h"
@@ -20,7 +19,7 @@ constexpr RangeId kFirstOfMany = 200;
 
 using DiskPtr = std::unique_ptr<io::MemoryDisk>;
 
-// What outlasts a run of a memory node. etcd has lost its journal's mark.
+// What outlasts a run of a memory node. Its journal's mark in etcd is too old to unmask a disk.
 struct Machine {
   DiskPtr data = std::make_unique<io::MemoryDisk>();
   DiskPtr journal = std::make_unique<io::MemoryDisk>();
@@ -29,6 +28,8 @@ struct Machine {
   std::vector<RangeId> outdated;  // Only the next start is told.
   bool missed_run = false;        // Likewise.
   bool refused = false;           // Likewise.
+  bool mark_is_missing = false;   // Likewise.
+  uint32_t marked_doubt = 0;      // Likewise.
 
   Machine Copy() const { return {data->Clone(), journal->Clone(), ack_disk, token}; }
   Machine AfterPowerCut(uint64_t seed) const {
@@ -67,14 +68,23 @@ class BootId {
     node.Obtain(range).ClearForgetful();
     node.Obtain(range).EndQuarantine();
   }
+  // As an owner ends a quarantine.
+  void EnrolAndRejoin(RangeId range) {
+    Log(range, log::Kind::kIdentity, log::Identity{"m", disk_id(), node.continuity.boot_id()});
+    Rejoin(range);
+  }
   void Write(RangeId range, size_t size = 100) {
-    Replica& replica = node.Obtain(range);
     const std::string value(size, 'v');
+    Log(range, log::Kind::kWrites, log::Write{1, ++next_number, 0, "", 1},
+        log::Mutation{"key", value});
+  }
+  void Log(RangeId range, log::Kind kind, const auto&... body) {
+    Replica& replica = node.Obtain(range);
     Buffer bytes;
     bytes.Append(std::string(log::Record::kHeaderSize, '\0'));
-    Encode(bytes, log::Write{1, ++next_number, 0, "", 1}, log::Mutation{"key", value});
+    Encode(bytes, body...);
     const log::Record record =
-        log::Record::Close(bytes, range, replica.contents()->tail().end(), log::Kind::kWrites, {});
+        log::Record::Close(bytes, range, replica.contents()->tail().end(), kind, {});
     replica.AddFetched(record.bytes()).IgnoreError();
     replica.Absorb({record.end().position, record.end().position});
     Run(1ms);
@@ -126,6 +136,11 @@ class BootId {
     }
     ASSERT_THAT(machine.journal->List().value(), testing::Not(testing::Contains(oldest)));
   }
+  // As the node does before it trims by itself.
+  void RepeatReceipts() {
+    node.receipts.Carry(*node.journal, {.wanted_from = node.journal->end()});
+    Run(1ms);
+  }
   void Run(Duration length) {
     for (Duration passed{}; passed < length; passed += 1ms) {
       loop_.RunFor(1ms);
@@ -156,6 +171,7 @@ class BootId {
  public:
   Machine machine;
   Findings findings;
+  uint32_t marked_doubt = 0;
   Node node{{.files = *machine.data,
              .journal = *machine.journal,
              .arena = *arena_,
@@ -164,6 +180,8 @@ class BootId {
              .readers = executor_,
              .flushers = executor_,
              .mergers = executor_,
+             .mark_is_missing = machine.mark_is_missing,
+             .marked_doubt = machine.marked_doubt,
              .outdated_ranges = machine.outdated,
              .missed_run = machine.missed_run,
              .approve =
@@ -171,7 +189,12 @@ class BootId {
                    findings = found;
                    return machine.refused ? absl::FailedPreconditionError("no") : absl::OkStatus();
                  },
-             .take_token = [this] { return std::exchange(machine.token, 0); }},
+             .take_token =
+                 [this](uint32_t doubt) {
+                   marked_doubt = doubt;
+                   return std::exchange(machine.token, 0);
+                 },
+             .name = "m"},
             {.ack_disk = machine.ack_disk,
              .journal_size = kMiB,
              .recent_mark_count = 4,
@@ -351,7 +374,7 @@ TEST_F(RecoveryTest, AnOldCheckpointOfAQuietRangeIsRefusedAndCostsNoNewerFile) {
   }
 }
 
-TEST_F(RecoveryTest, ACheckpointWithoutAReceiptGivesNoVoteUntilItHasCaughtUp) {
+TEST_F(RecoveryTest, ACheckpointWithoutAReceiptIsUnvouchedUntilItHasCaughtUp) {
   BootId first;
   first.Populate();
   const DiskPtr old = first.machine.data->Clone();
@@ -361,18 +384,17 @@ TEST_F(RecoveryTest, ACheckpointWithoutAReceiptGivesNoVoteUntilItHasCaughtUp) {
   Machine machine = first.StopCleanly();
   PutBack(*old, *machine.data, io::NumberedName("range-", kQuiet));
   BootId second(std::move(machine));
-  EXPECT_EQ(second.standing(kQuiet), Standing::kRestarted);
-  EXPECT_EQ(second.standing(kBusy), Standing::kVoter);
+  EXPECT_EQ(second.standing(kQuiet), Standing::kUnvouched);
   second.Run(50ms);
   BootId third(second.StopCleanly());
-  EXPECT_EQ(third.standing(kQuiet), Standing::kRestarted);
-  third.Rejoin(kQuiet);
+  EXPECT_EQ(third.standing(kQuiet), Standing::kUnvouched);
+  third.EnrolAndRejoin(kQuiet);
   third.Run(50ms);
   EXPECT_EQ(BootId(third.StopCleanly()).standing(kQuiet), Standing::kVoter);
 }
 
-TEST_F(RecoveryTest, OpenBugACrashOfAJournalWithoutRoomHidesAnOldCheckpoint) {
-  size_t unnoticed_count = 0;
+TEST_F(RecoveryTest, ACrashOfAJournalWithoutRoomHidesNoOldCheckpoint) {
+  size_t unvouched_count = 0;
   bool finished = false;
   for (uint64_t point = 0; !finished; ++point) {
     BootId first;
@@ -389,10 +411,101 @@ TEST_F(RecoveryTest, OpenBugACrashOfAJournalWithoutRoomHidesAnOldCheckpoint) {
     PutBack(*old, *machine.data, io::NumberedName("range-", kQuiet));
     BootId second(std::move(machine));
     ASSERT_EQ(second.started, absl::OkStatus());
-    ASSERT_NE(second.standing(kQuiet), Standing::kVoter);
-    unnoticed_count += second.findings.lacks_checkpoint ? 0 : 1;
+    const bool is_noticed = second.findings.lacks_checkpoint;
+    ASSERT_EQ(second.standing(kQuiet), is_noticed ? Standing::kForgetful : Standing::kUnvouched);
+    unvouched_count += is_noticed ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unnoticed_count, 0), "unnoticed_count");
+  EXPECT_GT(unvouched_count, 0);
+}
+
+TEST_F(RecoveryTest, AMissingMarkIsOnRecordBeforeTheStartLeavesANewOne) {
+  BootId first;
+  first.Populate();
+  Machine machine = first.StopCleanly();
+  machine.mark_is_missing = true;
+  machine.token = absl::UnavailableError("the mark has landed, and the answer is lost");
+  const BootId refused(std::move(machine));
+  ASSERT_FALSE(refused.started.ok());
+  machine = refused.machine.AfterPowerCut(1);
+  machine.token = 0;
+  BootId second(std::move(machine));
+  EXPECT_EQ(second.standing(kQuiet), Standing::kUnvouched);
+  EXPECT_EQ(second.disk_id(), first.disk_id());
+}
+
+TEST_F(RecoveryTest, AMarkThatIsOlderThanAConfirmedOneIsNoEvidenceUntilAnOperatorVouches) {
+  BootId first;
+  first.Populate();
+  ASSERT_TRUE(first.node.evidence_file.NoteMark(1).ok());
+  BootId second(first.StopCleanly());
+  EXPECT_EQ(second.standing(kQuiet), Standing::kUnvouched);
+  second.machine.data->SetCapacity(0);
+  ASSERT_TRUE(second.node.evidence_file.EndDoubt().ok());
+  EXPECT_EQ(second.standing(kQuiet), Standing::kRestarted);
+  second.machine.data->SetCapacity(kGiB);
+  EXPECT_EQ(BootId(second.Crash()).standing(kQuiet), Standing::kRestarted);
+}
+
+TEST_F(RecoveryTest, CatchingUpVouchesForOneCopyUntilEvidenceIsMissingAgain) {
+  BootId first;
+  first.Populate();
+  Machine machine = first.Crash();
+  machine.mark_is_missing = true;
+  BootId second(std::move(machine));
+  second.EnrolAndRejoin(kQuiet);
+  BootId third(second.Crash());
+  EXPECT_EQ(third.standing(kQuiet), Standing::kRestarted);
+  EXPECT_EQ(third.standing(kBusy), Standing::kUnvouched);
+  third.EnrolAndRejoin(kQuiet);
+  machine = third.Crash();
+  EXPECT_EQ(BootId(machine.Copy()).standing(kQuiet), Standing::kRestarted);
+  machine.mark_is_missing = true;
+  EXPECT_EQ(BootId(std::move(machine)).standing(kQuiet), Standing::kUnvouched);
+}
+
+TEST_F(RecoveryTest, AnOperatorsWordLiftsNoLossThatWasNoticed) {
+  BootId first;
+  first.Populate();
+  Machine machine = first.Crash();
+  machine.mark_is_missing = true;
+  machine.outdated = {kBusy};
+  BootId second(std::move(machine));
+  ASSERT_TRUE(second.node.evidence_file.EndDoubt().ok());
+  EXPECT_EQ(second.standing(kQuiet), Standing::kRestarted);
+  EXPECT_EQ(second.standing(kBusy), Standing::kForgetful);
+}
+
+TEST_F(RecoveryTest, TheRecordOfTheEvidenceOutlastsOneCopyAndCountsAgainstTheDisksWithoutBoth) {
+  BootId first;
+  first.Populate();
+  ASSERT_TRUE(first.node.evidence_file.NoteMark(0).ok());
+  Machine machine = first.Crash();
+  machine.data->FlipBit("node-evidence", 200);
+  EXPECT_EQ(BootId(machine.Copy()).standing(kQuiet), Standing::kRestarted);
+  machine.data->FlipBit("node-evidence-copy", 200);
+  EXPECT_EQ(BootId(std::move(machine)).standing(kQuiet), Standing::kUnvouched);
+}
+
+TEST_F(RecoveryTest, TheMarkOfAStartWithoutEvidenceVouchesForNoEarlierCopyOfItsDisks) {
+  BootId first;
+  first.Populate();
+  Machine snapshot = first.Crash();
+  Machine machine = snapshot.Copy();
+  machine.mark_is_missing = true;
+  BootId second(std::move(machine));
+  ASSERT_TRUE(second.node.evidence_file.EndDoubt().ok());
+  machine = second.Crash();
+  machine.marked_doubt = second.marked_doubt;
+  BootId third(std::move(machine));
+  EXPECT_EQ(third.standing(kQuiet), Standing::kRestarted);
+  snapshot.marked_doubt = third.marked_doubt;
+  EXPECT_EQ(BootId(std::move(snapshot)).standing(kQuiet), Standing::kUnvouched);
+}
+
+TEST_F(RecoveryTest, NewFoldersNeedNoMark) {
+  BootId first({.mark_is_missing = true});
+  first.Populate();
+  EXPECT_EQ(BootId(first.Crash()).standing(kQuiet), Standing::kRestarted);
 }
 
 TEST_F(RecoveryTest, AnOldCheckpointInPlaceOfAnArchivedMarkIsNoticedOnce) {
@@ -505,6 +618,7 @@ TEST_F(RecoveryTest, ACheckpointWhoseFilesAreBothMissingEndsTheDiskIdOnce) {
     BootId first;
     first.Populate();
     first.RollJournal();
+    first.RepeatReceipts();
     Machine machine = first.StopCleanly();
     const size_t file_count = machine.SortedFileCount();
     machine.RemoveData("range-", io::NumberedName("", range));
@@ -728,6 +842,7 @@ TEST_F(RecoveryTest, AStartForgetsTheOldestOfTooManyMarksUnderANewDiskId) {
   first.Populate();
   first.FreeMany(60);
   first.RollJournal();
+  first.RepeatReceipts();
   BootId second(first.StopCleanly());
   EXPECT_NE(second.disk_id(), first.disk_id());
   EXPECT_EQ(second.standing(kQuiet), Standing::kRestarted);

@@ -1,7 +1,5 @@
 // Losses after which a range must close rather than serve what is left.
 
-#include <gtest/gtest-spi.h>
-
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -168,10 +166,15 @@ std::unique_ptr<io::MemoryDisk> JournalWithoutReceipts(journal::Offset end) {
     void Submit(Task task) override { task(); }
   } at_once;
   auto disk = std::make_unique<io::MemoryDisk>();
-  const auto journal =
-      journal::Journal::Open(*disk, at_once, at_once, {}, [](auto, const auto&) {}).value();
-  const auto unreadable = std::make_shared<std::string>(end, '\xff');
-  journal->Append({0, static_cast<uint8_t>(replica::EntryKind::kReceipt), *unreadable}, unreadable);
+  const auto journal = journal::Journal::Open(*disk, at_once, at_once, {.file_size = 64 * kKiB},
+                                              [](auto, const auto&) {})
+                           .value();
+  const auto unreadable = std::make_shared<std::string>(32 * kKiB, '\xff');
+  while (journal->end() < end + 128 * kKiB) {
+    journal->Append({0, static_cast<uint8_t>(replica::EntryKind::kReceipt), *unreadable},
+                    unreadable);
+    journal->Trim(journal->end());
+  }
   return disk;
 }
 
@@ -208,13 +211,12 @@ void PutBackDataFolders(Scene& scene, size_t count) {
   }
 }
 
-TEST_F(Scenario, OpenBugTwoOldDataFoldersThatShowNoSignLoseAWrite) {
+TEST_F(Scenario, TwoOldDataFoldersThatShowNoSignStayClosed) {
   Scene scene(WithSeparateJournals());
   PutBackDataFolders(scene, 2);
   for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
   scene.RestartComputeAndClient();
-  const bool opens_without_write = scene.Take(scene.first) && scene.Get("x") == "old";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opens_without_write), "opens_without_write");
+  EXPECT_FALSE(scene.Take(scene.first));
 }
 
 TEST_F(Scenario, AnOldDataFolderThatShowsNoSignGetsNoVote) {
@@ -222,7 +224,7 @@ TEST_F(Scenario, AnOldDataFolderThatShowsNoSignGetsNoVote) {
   PutBackDataFolders(scene, 1);
   for (const size_t index : {0, 2}) scene.memory(index).Start();
   replica::Replica& copy = *scene.memory(0).service()->Find(1);
-  ASSERT_EQ(copy.standing(), wire::Standing::kRestarted);
+  ASSERT_EQ(copy.standing(), wire::Standing::kUnvouched);
 
   scene.RestartComputeAndClient();
   EXPECT_FALSE(scene.Take(scene.first));

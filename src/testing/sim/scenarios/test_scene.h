@@ -24,16 +24,19 @@ inline const Names kSecondSet = {"memory-3", "memory-4", "memory-5"};
 // compute node is down at first.
 class Scene {
  public:
-  explicit Scene(size_t memory_count, bool ack_disk = true, size_t compute_count = 1)
-      : Scene(Settings{
-            .compute_count = compute_count,
+  static Settings SettingsFor(size_t memory_count, bool ack_disk, size_t compute_count) {
+    return {.compute_count = compute_count,
             .compute_lanes = 1,
             .memory_count = memory_count,
             .memory_lanes = 1,
             .lease_timeout = 20ms,
             .owner = {.ack_disk = ack_disk},
             .replica = {.ack_disk = ack_disk, .memtable_size = 16 * kKiB, .journal_size = kMiB},
-            .arena = {.budget = kMiB, .log_budget = 512 * kKiB, .poison = true}}) {}
+            .arena = {.budget = kMiB, .log_budget = 512 * kKiB, .poison = true}};
+  }
+
+  explicit Scene(size_t memory_count, bool ack_disk = true, size_t compute_count = 1)
+      : Scene(SettingsFor(memory_count, ack_disk, compute_count)) {}
   explicit Scene(const Settings& settings) : settings_(settings) {
     for (const auto& node : cluster_.memories) {
       node->set_watch([] {});
@@ -161,7 +164,19 @@ class Scene {
     });
   }
 
-  rpc::Code AskMemory(size_t index, const wire::ReadRows& request) {
+  template <class Request>
+  std::optional<typename Request::Reply> CallMemory(size_t index, const Request& request) {
+    rpc::Caller caller(loop_, {memory(index).name(), io::Service::kReplica});
+    return Await<typename Request::Reply>([&](auto& answer, bool& answered) {
+      caller.Call(request, [&](const auto& result) {
+        if (result.ok()) answer = result.reply;
+        answered = true;
+      });
+    });
+  }
+
+  template <class Request = wire::ReadRows>
+  rpc::Code AskMemory(size_t index, const Request& request) {
     rpc::Caller caller(loop_, {memory(index).name(), io::Service::kReplica});
     return *Await<rpc::Code>([&](auto& answer, bool& answered) {
       caller.Call(request, [&](const auto& result) {

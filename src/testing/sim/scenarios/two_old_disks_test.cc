@@ -164,6 +164,47 @@ TEST_F(Scenario, AnAdoptedNewMemberIsNoThirdCopyEither) {
   EXPECT_FALSE(OpensOn(scene, std::move(backups)));
 }
 
+// Nodes 0 and 1 hold the write. A new owner starts without it, as node 0 goes back and node 1 is
+// declared lost. Node 2 then loses its disk and its promise, and the first owner fills it.
+TEST_F(Scenario, ADeposedOwnerTakesNoNodeThatForgotItsPromiseForAThirdCopy) {
+  Settings settings = Scene::SettingsFor(3, /*ack_disk=*/true, /*compute_count=*/2);
+  settings.lease_timeout = 1min;
+  Scene scene(settings);
+  scene.Put("x", "old");
+  scene.Pass(1s);
+  MemoryNode::Disks backup = scene.memory(0).CopyDisks();
+  SetEtcdAway(scene, true);
+  scene.memory(2).Kill();
+  std::optional<Status> outcome;
+  scene.UseClient(0, [&](Store& store) {
+    store.Put("x", "new", [&](const Status& status) { outcome = status; });
+  });
+  scene.Pass(10ms);
+
+  scene.CutOff(scene.memory(0), scene.compute(), 1min);
+  scene.CutOffFromCompute(0, 1min);
+  scene.CutOffFromCompute(2, 500ms);
+  scene.RestartOn(0, std::move(backup));
+  scene.memory(2).Start();
+  for (const size_t index : {0, 2}) scene.memory(index).set_etcd_away(false);
+  scene.StartCompute(1);
+  scene.CutOffSecondCompute(1, 1min);
+  scene.CutOff(scene.compute(), scene.compute(1), 1min);
+  scene.CutOff(scene.compute(1), scene.compute(), 1min);
+  scene.compute(1).directory()->SetLost("memory-1", true);
+  bool has_successor = false;
+  scene.compute(1).set_watch([&](uint32_t, const auto& log) { has_successor |= log.serving(); });
+  scene.TellSecondCompute({scene.first.range, scene.first.epoch});
+  scene.Pass(400ms);
+  ASSERT_TRUE(has_successor);
+
+  scene.CutOffSecondCompute(2, 1min);
+  scene.RestartOn(2, scene.memory(2).EmptyDisks());
+  scene.Pass(1s);
+  ASSERT_TRUE(scene.Holds(2, 1));
+  EXPECT_FALSE(outcome && outcome->ok());
+}
+
 TEST_F(Scenario, NoSetShrinksToTwo) {
   Scene scene(3);
   EXPECT_FALSE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1"}}));

@@ -76,8 +76,10 @@ void MemoryNode::Start() {
       .flushers = process.AddExecutor(world().chance().Between(1, 4)),
       .mergers = process.AddExecutor(world().chance().Between(1, 4)),
       .journal_durable_end = mark_.journal_durable_end,
-      .take_token = [this] { return TakeToken(); },
-      .leave_mark = [this](auto done) { LeaveMark(std::move(done)); },
+      .mark_is_missing = mark_.is_missing,
+      .start = boot_id_ + 1,
+      .take_token = [this](uint32_t /*doubt*/) { return TakeToken(); },
+      .leave_mark = [this](RangeId /*range*/, auto done) { LeaveMark(std::move(done)); },
       .check_marks = [this](bool anew,
                             auto done) { anew ? LeaveMark(std::move(done)) : done(!etcd_away_); },
       .level = [this] { return level_; },
@@ -241,9 +243,18 @@ bool MemoryNode::EtcdFails(uint64_t one_in) {
 
 absl::StatusOr<uint64_t> MemoryNode::TakeToken() {
   took_token_ = mark_.token != 0;
-  if (!EtcdFails(/*one_in=*/16)) return std::exchange(mark_.token, 0);
+  if (!EtcdFails(/*one_in=*/16)) {
+    mark_.is_missing = false;
+    return std::exchange(mark_.token, 0);
+  }
   if (world().chance().OneIn(2)) mark_.token = 0;  // Only the answer was lost.
   return absl::UnavailableError("etcd does not answer");
+}
+
+JournalPoint MemoryNode::LeaveRegularMark() {
+  mark_.journal_durable_end = service_->journal_durable_end();
+  service_->NoteMark(mark_.journal_durable_end).IgnoreError();
+  return {.start = boot_id_ + 1, .end = mark_.journal_durable_end};
 }
 
 void MemoryNode::LeaveMark(absl::AnyInvocable<void(bool)> done) {

@@ -80,6 +80,7 @@ class MemoryNode final : public Node {
   struct Mark {
     uint64_t journal_durable_end = 0;
     uint64_t token = 0;
+    bool is_missing = false;
   };
 
   MemoryNode(Network& network, const Settings& settings, std::string name);
@@ -106,8 +107,10 @@ class MemoryNode final : public Node {
   Disks EmptyDisks() const;
   // Only while it is down. A null one stays as it is.
   void ReplaceDisks(Disks disks);
-  // As if etcd had been lost, so that an old disk goes unnoticed.
+  // As if etcd had gone back with the disks, so that old ones go unnoticed.
   void ForgetJournalMark() { mark_ = {}; }
+  // What a real node does every few seconds. Returns the mark as a compute node sees it.
+  JournalPoint LeaveRegularMark();
   const Mark& mark() const { return mark_; }
   // As if etcd had been restored from a backup.
   void set_mark(const Mark& mark) { mark_ = mark; }

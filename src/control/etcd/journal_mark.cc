@@ -1,4 +1,4 @@
-#include "memory/node/journal_mark.h"
+#include "control/etcd/journal_mark.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -7,7 +7,7 @@
 #include "common/base/format_version.h"
 #include "common/io/disk/disk.h"
 
-namespace weir::node {
+namespace weir::control {
 namespace {
 
 // Version 1 is the same, but never has a token.
@@ -22,11 +22,21 @@ uint64_t ParseId(const std::string& text) { return io::NumberInName("", text).va
 
 }  // namespace
 
+bool JournalMark::Names(uint64_t folders_pair_id) const {
+  const auto is_theirs = [&](const Former& one) {
+    const bool may_be_inherited = one.pair_id == 0 && one.durable_end != 0;
+    return may_be_inherited ? folders_pair_id <= kInheritedPairIdMax
+                            : folders_pair_id == one.pair_id;
+  };
+  return is_theirs({pair_id, durable_end}) || std::ranges::any_of(formers, is_theirs);
+}
+
 std::set<RangeId> JournalMark::MoveTo(uint64_t new_pair_id) {
   if (new_pair_id == pair_id) return {};
   if (pair_id != 0 || durable_end != 0)
-    formers.insert(formers.begin(), {pair_id, durable_end, run});
+    formers.insert(formers.begin(), {pair_id, durable_end, run, {}, doubt});
   pair_id = new_pair_id;
+  doubt = 0;
   std::set<RangeId> outdated;
   auto own = std::ranges::find(formers, pair_id, &Former::pair_id);
   if (own == formers.end() && pair_id <= kInheritedPairIdMax) {
@@ -34,6 +44,7 @@ std::set<RangeId> JournalMark::MoveTo(uint64_t new_pair_id) {
   }
   if (own != formers.end()) {
     run = own->run;
+    doubt = own->doubt;
     durable_end = own->durable_end;
     outdated = std::move(own->outdated);
     formers.erase(own);
@@ -55,12 +66,14 @@ std::string JournalMark::ToJson() const {
                          {"run", run}};
   if (token != 0) mark["token"] = IdText(token);
   if (pair_id != 0) mark["pair"] = IdText(pair_id);
+  if (doubt != 0) mark["doubt"] = doubt;
   for (const Former& former : formers) {
     std::vector<std::string> outdated;
     std::ranges::transform(former.outdated, std::back_inserter(outdated), IdText);
     mark["formers"].push_back({{"pair", IdText(former.pair_id)},
                                {"durable_end", former.durable_end},
                                {"run", former.run},
+                               {"doubt", former.doubt},
                                {"outdated", outdated}});
   }
   return mark.dump();
@@ -77,10 +90,12 @@ absl::StatusOr<JournalMark> JournalMark::Parse(const std::string& key,
                      mark.value("start", uint64_t{0}),
                      ParseId(mark.value("pair", "")),
                      mark.value("run", uint64_t{0})};
+  parsed.doubt = mark.value("doubt", uint32_t{0});
   for (const nlohmann::json& entry : mark.value("formers", nlohmann::json::array())) {
     Former& former = parsed.formers.emplace_back(
         Former{ParseId(entry.at("pair")), entry.at("durable_end").get_ref<const uint64_t&>(),
                entry.value("run", uint64_t{0})});
+    former.doubt = entry.value("doubt", uint32_t{0});
     for (const nlohmann::json& range : entry.at("outdated")) former.outdated.insert(ParseId(range));
   }
   return parsed;
@@ -91,4 +106,4 @@ absl::StatusOr<JournalMark> JournalMark::Parse(const std::string& key,
       key));
 }
 
-}  // namespace weir::node
+}  // namespace weir::control

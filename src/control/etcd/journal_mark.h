@@ -8,7 +8,7 @@
 
 #include "common/base/types.h"
 
-namespace weir::node {
+namespace weir::control {
 
 // What etcd holds of a memory node's disk. See docs/formats/etcd.md.
 struct JournalMark {
@@ -21,16 +21,20 @@ struct JournalMark {
     uint64_t durable_end = 0;
     uint64_t run = 0;
     std::set<RangeId> outdated;  // The ranges that the node has held on other folders since.
+    uint32_t doubt = 0;
   };
 
   std::string cluster_id;
   uint64_t durable_end = 0;
   uint64_t token = 0;           // Of a clean stop; 0 if there is none.
-  uint64_t start = 0;           // Of the process that wrote it: see control::Member.
-  uint64_t pair_id = 0;         // See Folders. 0 if it is not known.
+  uint64_t start = 0;           // Of the process that wrote it: see Member.
+  uint64_t pair_id = 0;         // See node::Folders. 0 if it is not known.
   uint64_t run = 0;             // The folders hold this number, or a higher one.
   std::vector<Former> formers;  // The latest first.
+  uint32_t doubt = 0;           // The latest that the folders have had: see wire::Continuity.
 
+  // Whether it says anything of these folders.
+  bool Names(uint64_t folders_pair_id) const;
   // Makes it the mark of these folders. If they are former ones, it returns what has outdated them.
   // Any others answer for the journal of the last.
   std::set<RangeId> MoveTo(uint64_t new_pair_id);
@@ -41,4 +45,4 @@ struct JournalMark {
   static absl::StatusOr<JournalMark> Parse(const std::string& key, const std::string& json);
 };
 
-}  // namespace weir::node
+}  // namespace weir::control
