@@ -3,12 +3,14 @@
 import subprocess
 from pathlib import Path
 
+NODE = Path(__file__).parent / "node"
 
-def cents_after_cutting(cluster, halved):
-    subprocess.run(["node", Path(__file__).parent / "node/halved.js",
-                    cluster.node("compute-0")["resp"], halved], check=True, timeout=120)
-    return int(cluster.patient().get(f"{{{halved}}}cash"))
+
+def post_in_halves(url, halved, group):
+    return subprocess.check_output(["node", NODE / "halved.js", url, halved, group], text=True,
+                                   timeout=120)
 
 
 def test_it_counts_once_if_the_node_gets_only_half_of_it(shared_cluster):
-    assert cents_after_cutting(shared_cluster, "commands") == 1
+    post_in_halves(f"redis://{shared_cluster.node('compute-0')['resp']}", "commands", "{g}")
+    assert shared_cluster.patient().get("{g}cash") == b"1"

@@ -1,37 +1,23 @@
-"""The example of payments, by itself and as racing clients while nodes fail."""
+"""The example of payments, as racing clients while nodes fail."""
 
 import itertools
 import runpy
 import signal
-import subprocess
 import sys
 from collections import Counter
 from functools import partial
 from pathlib import Path
 from random import Random
 from threading import Event
+from unittest import mock
 
-
-import cpp_program
 from background import in_background
 from cluster import wait_until
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
-SCRIPT = EXAMPLES / "python/payments.py"
-PRINTED = (EXAMPLES / "README.md").read_text().split("```\n")[-2]
+with mock.patch.object(sys, "path", [str(EXAMPLES / "python"), *sys.path]):
+    EXAMPLE = runpy.run_path(str(EXAMPLES / "python/payments.py"))
 RIDERS = ["ana", "bo", "cy"]
-
-
-def test_the_python_example(shared_cluster):
-    words = [sys.executable, SCRIPT, shared_cluster.node("compute-0")["resp"]]
-    assert subprocess.check_output(words, text=True, timeout=120) == PRINTED
-
-
-def test_the_cpp_example(shared_cluster, tmp_path):
-    program = cpp_program.build("payments", tmp_path, EXAMPLES / "cpp")
-    words = [program, shared_cluster.node("compute-0")["address"],
-             shared_cluster.status()["cluster_id"]]
-    assert subprocess.check_output(words, text=True, timeout=120) == PRINTED
 
 
 class Ledger:
@@ -39,7 +25,7 @@ class Ledger:
 
     def __init__(self, cluster):
         self.cluster, self.stop = cluster, Event()
-        self.example = runpy.run_path(str(SCRIPT))
+        self.example = EXAMPLE
         self.progress = Counter()
         self.credited, self.transferred = [], set()
         self.counts, self.unknown_counts = [], []

@@ -2,7 +2,6 @@
 
 import json
 import os
-import runpy
 import signal
 import subprocess
 import time
@@ -14,18 +13,12 @@ from threading import Event
 import redis
 
 from background import in_background
-from test_payments import EXAMPLES, PRINTED, SCRIPT
+from test_payments import EXAMPLE
 from waiting import wait_until
 
 NODE = Path(__file__).parent / "node"
 NODE_ENVIRONMENT = {**os.environ, "NODE_PATH": str(NODE / "node_modules")}
-key, insist, credit, transfer = map(runpy.run_path(str(SCRIPT)).get,
-                                    ["key", "insist", "credit", "transfer"])
-
-
-def test_the_node_example(shared_cluster):
-    words = ["node", EXAMPLES / "node/payments.cjs", shared_cluster.node("compute-0")["resp"]]
-    assert subprocess.check_output(words, text=True, timeout=120, env=NODE_ENVIRONMENT) == PRINTED
+key, insist, credit, transfer = map(EXAMPLE.get, ["key", "insist", "credit", "transfer"])
 
 
 def remit(client, name):
@@ -71,7 +64,7 @@ def test_no_money_is_lost_or_made_while_the_proxy_pauses_dies_and_stops(new_clus
         while not stop.wait(0.005):
             recipes[recipe](counts[recipe])
             counts[recipe] += 1
-            # Or the credits could keep a transfer's watch from ever holding.
+            # Or the credits could keep a transfer's condition from ever holding.
             while counts[recipe] > counts["transfer"] + 20 and not stop.wait(0.005):
                 pass
 

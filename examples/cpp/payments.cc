@@ -6,6 +6,8 @@
 #include <stdexcept>
 #include <thread>
 
+#include "connect.h"
+
 using namespace std::chrono_literals;
 using Code = weir::Status::Code;
 using Condition = weir::Operation::Condition;
@@ -15,8 +17,7 @@ using Report = weir::Operation::Report;
 // What this program needs of an Outcome, whose views end with the callback.
 struct Seen {
   bool present = false;
-  int64_t cents = 0;
-  uint64_t watch = 0;
+  std::string value;
 };
 
 // Nothing if a check failed. Each transaction that writes leaves a receipt and checks for it, so
@@ -31,8 +32,7 @@ std::optional<std::vector<Seen>> Transact(weir::Client& client,
       code = status.code;
       message = status.message;
       for (const weir::Outcome& outcome : outcomes) {
-        const int64_t cents = std::strtoll(std::string(outcome.old_value).c_str(), nullptr, 10);
-        seen.push_back({outcome.was_present, cents, outcome.watch});
+        seen.push_back({outcome.was_present, std::string(outcome.old_value)});
       }
     });
     client.Drain();
@@ -60,12 +60,13 @@ bool Transfer(weir::Client& client, const std::string& receipt, const std::strin
   while (true) {
     const std::vector<Seen> seen =
         *Transact(client, {{.kind = Kind::kRead, .key = receipt, .report = Report::kPresence},
-                           {.kind = Kind::kWatch, .key = source, .report = Report::kValue}});
-    if (seen[0].present || seen[1].cents < cents) return seen[0].present;
+                           {.kind = Kind::kRead, .key = source, .report = Report::kValue}});
+    const int64_t balance = seen[1].present ? std::stoll(seen[1].value) : 0;
+    if (seen[0].present || balance < cents) return seen[0].present;
     const weir::Operation unchanged{.kind = Kind::kCheck,
                                     .key = source,
-                                    .condition = Condition::kUnchanged,
-                                    .watch = seen[1].watch};
+                                    .condition = seen[1].present ? Condition::kEquals : Condition::kAbsent,
+                                    .expected = seen[1].value};
     if (Transact(client, {unchanged,
                           {.kind = Kind::kCheck, .key = receipt, .condition = Condition::kAbsent},
                           {.kind = Kind::kPut, .key = receipt, .value = std::to_string(cents)},
@@ -78,7 +79,7 @@ bool Transfer(weir::Client& client, const std::string& receipt, const std::strin
 
 int main(int argc, char** argv) try {
   if (argc < 3) throw std::invalid_argument("usage: payments ADDRESS CLUSTER_ID [RIDER]");
-  const auto client = weir::Client::Create({.addresses = {argv[1]}, .cluster_id = argv[2]});
+  const auto client = Connect(argv[1], argv[2]);
   // A transaction stays within a group, so all of a rider's accounts are in one.
   const std::string group = std::string("wallets/{") + (argc > 3 ? argv[3] : "bo") + "}";
   const std::string cash = group + "cash";
@@ -93,7 +94,7 @@ int main(int argc, char** argv) try {
   }
   const std::vector<Seen> seen = *Transact(
       *client, {{.key = cash, .report = Report::kValue}, {.key = tips, .report = Report::kValue}});
-  std::cout << "cash " << seen[0].cents << " tips " << seen[1].cents << '\n';
+  std::cout << "cash " << seen[0].value << " tips " << seen[1].value << '\n';
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

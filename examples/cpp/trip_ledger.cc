@@ -7,8 +7,11 @@
 #include <stdexcept>
 #include <thread>
 
+#include "connect.h"
+
 using namespace std::chrono_literals;
 using Code = weir::Status::Code;
+using Condition = weir::Operation::Condition;
 using Kind = weir::Operation::Kind;
 using Rows = std::vector<std::pair<std::string, std::string>>;
 
@@ -39,16 +42,36 @@ void Retry(weir::Client& client, const std::function<void(weir::WriteCallback)>&
   }
 }
 
-// All fields or none. It is safe to repeat while nobody else writes them.
-void Update(weir::Client& client, int trip, Rows fields) {
-  std::vector<weir::Operation> steps;
+// All fields or none. They include a new state, so a repeat finds nothing to do.
+void Update(weir::Client& client, int trip, weir::Value old_state, Rows fields) {
+  const std::string state = Key(trip, "state");
+  std::vector<weir::Operation> steps = {
+      {.kind = Kind::kCheck,
+       .key = state,
+       .condition = old_state ? Condition::kEquals : Condition::kAbsent,
+       .expected = old_state.value_or("")}};
   for (auto& [key, value] : fields) {
     key = Key(trip, key);
     steps.push_back({.kind = Kind::kPut, .key = key, .value = value});
   }
   Retry(client, [&](auto done) {
-    client.Transact(steps, [done](weir::Status status, auto) { done(status); });
+    client.Transact(steps, [done](weir::Status status, auto) {
+      done(status.code == Code::kCheckFailed ? weir::Status() : status);
+    });
   });
+}
+
+// Starts the trip again, if an earlier run has left it.
+void Request(weir::Client& client, int trip, const std::string& rider) {
+  std::optional<std::string> state;
+  Retry(client, [&](auto done) {
+    client.Get(Key(trip, "state"), [&, done](weir::Status status, weir::Value value) {
+      state = value;
+      done(status);
+    });
+  });
+  if (state == "requested") return;
+  Update(client, trip, state, {{"rider", rider}, {"state", "requested"}, {"fare", "0.00"}});
 }
 
 // Only one driver gets the trip. The new state names the driver, so a repeat can tell that its own
@@ -59,7 +82,7 @@ bool Take(weir::Client& client, int trip, const std::string& driver) {
   const weir::Operation step{.kind = Kind::kPut,
                              .key = key,
                              .value = taken,
-                             .condition = weir::Operation::Condition::kEquals,
+                             .condition = Condition::kEquals,
                              .expected = "requested",
                              .report = weir::Operation::Report::kValue};
   bool won = false;
@@ -90,13 +113,13 @@ void Print(const std::string& title, const Rows& rows) {
 }
 
 void Run(weir::Client& client) {
-  Update(client, 42, {{"rider", "ana"}, {"state", "requested"}, {"fare", "0.00"}});
-  Update(client, 43, {{"rider", "bo"}, {"state", "requested"}, {"fare", "0.00"}});
+  Request(client, 42, "ana");
+  Request(client, 43, "bo");
   for (const char* driver : {"kim", "lee"}) {
     const bool won = Take(client, 42, driver);
     std::cout << driver << (won ? " takes trip 42\n" : " is too late\n");
   }
-  Update(client, 42, {{"state", "paid"}, {"fare", "18.50"}});
+  Update(client, 42, "taken by kim", {{"state", "paid"}, {"fare", "18.50"}});
   Print("trip 42", Scan(client, {.start = Key(42, ""), .end = Key(42, "~")}));
 
   std::string start = Key(42, "");
@@ -123,7 +146,7 @@ void Run(weir::Client& client) {
 
 int main(int argc, char** argv) try {
   if (argc != 3) throw std::invalid_argument("usage: trip_ledger ADDRESS CLUSTER_ID");
-  Run(*weir::Client::Create({.addresses = {argv[1]}, .cluster_id = argv[2]}));
+  Run(*Connect(argv[1], argv[2]));
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

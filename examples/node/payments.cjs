@@ -1,6 +1,7 @@
 // A payment that is credited exactly once, and a transfer that cannot overdraw, on ioredis.
 // Any number of tasks may share the client, which keeps its default settings.
 
+const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 
 const Redis = require("ioredis");
@@ -60,7 +61,10 @@ function transfer(client, rider, name, source, target, cents) {
 }
 
 async function main(address = "127.0.0.1:7000", rider = "cy") {
-  const client = new Redis(`redis://${address}`);
+  // A cluster with TLS and users needs these three variables.
+  const { EXAMPLE_USER: username, EXAMPLE_PASSWORD: password, EXAMPLE_CA_FILE: ca } = process.env;
+  const tls = ca ? { ca: readFileSync(ca) } : undefined;
+  const client = new Redis(`redis://${address}`, { username, password, tls });
   for (let count = 0; count < 2; ++count) {
     console.log((await credit(client, rider, "p7", 1850)) ? "credited" : "already credited");
   }

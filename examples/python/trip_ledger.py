@@ -4,9 +4,11 @@ import argparse
 import contextlib
 import sys
 import time
-from typing import Any
+from typing import Any, Callable
 
 import redis
+
+from common import connect, transact, unchanged
 
 Rows = list[tuple[str, str]]
 
@@ -16,14 +18,14 @@ def key(trip: int, field: str) -> str:
     return f"trips/{{trip:{trip}}}{field}"
 
 
-def retry(client: redis.Redis, *command: object, **options: bool) -> Any:
+def retry(attempt: Callable[[], Any]) -> Any:
     """After BUSY nothing has happened. After UNKNOWN the write may have, so it must be safe to
     repeat. On one connection, the earlier attempt cannot take effect after the later one."""
     in_doubt = False
     pause = 0.01
     while True:
         try:
-            return client.execute_command(*command, **options)
+            return attempt()
         except redis.ResponseError as error:
             code = str(error).split()[0]
             in_doubt |= code == "UNKNOWN"
@@ -36,10 +38,20 @@ def retry(client: redis.Redis, *command: object, **options: bool) -> Any:
         pause *= 2
 
 
-def update(client: redis.Redis, trip: int, **fields: str) -> None:
-    """All fields or none. It is safe to repeat while nobody else writes them."""
+def send(client: redis.Redis, *command: object, **options: bool) -> Any:
+    return retry(lambda: client.execute_command(*command, **options))
+
+
+def update(client: redis.Redis, trip: int, old_state: str | None, **fields: str) -> None:
+    """All fields or none. They include a new state, so a repeat finds nothing to do."""
     words = [word for field, value in fields.items() for word in (key(trip, field), value)]
-    retry(client, "MSET", *words)
+    retry(lambda: transact(client, [["MSET", *words]], unchanged(key(trip, "state"), old_state)))
+
+
+def request(client: redis.Redis, trip: int, rider: str) -> None:
+    """Starts the trip again, if an earlier run has left it."""
+    if (state := send(client, "GET", key(trip, "state"))) != "requested":
+        update(client, trip, state, rider=rider, state="requested", fare="0.00")
 
 
 def take(client: redis.Redis, trip: int, driver: str) -> bool:
@@ -47,12 +59,12 @@ def take(client: redis.Redis, trip: int, driver: str) -> bool:
     own earlier attempt won."""
     taken = f"taken by {driver}"
     # get=True makes redis-py return the old value as it is.
-    old = retry(client, "SET", key(trip, "state"), taken, "IFEQ", "requested", "GET", get=True)
+    old = send(client, "SET", key(trip, "state"), taken, "IFEQ", "requested", "GET", get=True)
     return old in ("requested", taken)
 
 
 def scan(client: redis.Redis, start: str, end: str, *options: object) -> Rows:
-    flat = retry(client, "RANGE", start, end, *options)
+    flat = send(client, "RANGE", start, end, *options)
     return list(zip(flat[::2], flat[1::2]))
 
 
@@ -63,15 +75,15 @@ def show(title: str, rows: Rows) -> None:
 
 
 def run(client: redis.Redis) -> None:
-    update(client, 42, rider="ana", state="requested", fare="0.00")
-    update(client, 43, rider="bo", state="requested", fare="0.00")
+    request(client, 42, "ana")
+    request(client, 43, "bo")
     for driver in ("kim", "lee"):
         print(driver, "takes trip 42" if take(client, 42, driver) else "is too late")
-    update(client, 42, state="paid", fare="18.50")
+    update(client, 42, "taken by kim", state="paid", fare="18.50")
     show("trip 42", scan(client, key(42, ""), key(42, "~")))
 
     start, end = key(42, ""), key(43, "~")
-    snapshot = retry(client, "SNAPSHOT", "OPEN", start, end, "TTL", 300)
+    snapshot = send(client, "SNAPSHOT", "OPEN", start, end, "TTL", 300)
     take(client, 43, "lee")  # No page shows this.
     page = 1
     while rows := scan(client, start, end, "LIMIT", 4, "AT", snapshot):
@@ -85,5 +97,4 @@ def run(client: redis.Redis) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("address", nargs="?", default="127.0.0.1:7000", help="a Redis port")
-    address = parser.parse_args().address
-    run(redis.Redis.from_url(f"redis://{address}", decode_responses=True))
+    run(connect(parser.parse_args().address))

@@ -1,5 +1,6 @@
-// Run as `node FILE ADDRESS commands|replies`. A default ioredis sends a guarded posting as separate
-// calls, and its first connection breaks after two of its commands or replies.
+// Run as `node FILE URL commands|replies GROUP`. A default ioredis sends a guarded posting as
+// separate calls, and its first connection breaks after two of its commands or replies. It prints
+// the calls that fail.
 
 import { connect, createServer } from "node:net";
 import { once } from "node:events";
@@ -7,8 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import Redis from "ioredis";
 
-const [host, port] = process.argv[2].split(":");
-const halved = process.argv[3];
+const { hostname, port, username, password } = new URL(process.argv[2]);
+const [halved, group] = process.argv.slice(3);
 let hasCut = false;
 
 // Until the cut, a transaction is passed on in one piece, so that no stall of this process parts it.
@@ -27,17 +28,20 @@ function forward(from, to, pattern) {
 }
 
 const relay = createServer((near) => {
-  const far = connect(port, host);
+  const far = connect(port, hostname);
   forward(near, far, halved === "commands" ? /^.*(?=\*3\r\n\$6\r\nINCRBY)/s : null);
   forward(far, near, halved === "replies" ? /^.*?QUEUED\r\n/s : null);
 }).listen(0, "127.0.0.1");
 await once(relay, "listening");
 
-const client = new Redis(relay.address().port, "127.0.0.1").on("error", () => {});
-const [receipt, cash] = [`{${halved}}receipt`, `{${halved}}cash`];
+const client = new Redis(relay.address().port, "127.0.0.1", { username, password });
+client.on("error", () => {});
+const [receipt, cash] = [`${group}receipt`, `${group}cash`];
 const posting = ["MULTI", `SET ${receipt} 1`, `INCRBY ${cash} 1`, `EXEC NX ${receipt}`];
 for (let isPosted = false; !isPosted; await sleep(20)) {
   const results = await Promise.allSettled(posting.map((line) => client.call(...line.split(" "))));
-  isPosted = results.every(({ status }) => status === "fulfilled");
+  const failed = posting.filter((_, index) => results[index].status === "rejected");
+  for (const line of failed) console.log(line.split(" ")[0], "failed");
+  isPosted = failed.length === 0;
 }
 process.exit(hasCut ? 0 : 1);
