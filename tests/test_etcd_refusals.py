@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 import urllib.error
+from pathlib import Path
 
 import pytest
 
@@ -151,6 +152,28 @@ def test_an_etcd_without_its_gateway_is_explained(tmp_path):
         try:
             wait_until(lambda: "enable-grpc-gateway: true" in weir(
                 "status", "--etcd-endpoints", url, check=False).stderr, timeout=30)
+        finally:
+            etcd.kill()
+
+
+def test_an_etcd_whose_certificate_cannot_call_its_gateway_is_explained(tmp_path):
+    port, reservation = reserve_ports()
+    url = f"https://127.0.0.1:{port}"
+    for name, usage in ("etcd", "serverAuth"), ("weir", "clientAuth"):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
+                        f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt", "-addext",
+                        f"extendedKeyUsage={usage}", "-addext", "subjectAltName=IP:127.0.0.1"],
+                       cwd=tmp_path, check=True)
+    (tmp_path / "both.crt").write_text("".join(map(Path.read_text, tmp_path.glob("*.crt"))))
+    words = ["etcd", f"--listen-client-urls={url}", f"--advertise-client-urls={url}",
+             f"--listen-peer-urls=http://127.0.0.1:{port + 1}", "--cert-file=etcd.crt",
+             "--key-file=etcd.key", "--trusted-ca-file=both.crt", "--client-cert-auth"]
+    with reservation, subprocess.Popen(words, cwd=tmp_path) as etcd:
+        try:
+            wait_until(lambda: "etcd's own certificate allow clientAuth" in weir(
+                "status", "--etcd-endpoints", url, "--etcd-ca-file=etcd.crt",
+                "--etcd-cert-file=weir.crt", "--etcd-key-file=weir.key", check=False,
+                cwd=tmp_path).stderr)
         finally:
             etcd.kill()
 

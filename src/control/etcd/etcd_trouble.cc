@@ -32,7 +32,12 @@ std::string Remedy(EtcdTrouble trouble, std::span<const std::string> endpoints) 
     case EtcdTrouble::kUnreachable:
       return "";
     case EtcdTrouble::kOther:
-      return fmt::format("read etcd's log, and: {} endpoint status", etcdctl);
+      return fmt::format(
+          "read etcd's log, and: {} endpoint status{}", etcdctl,
+          etcdctl.find("https://") == etcdctl.npos
+              ? ""
+              : "; if that works, let etcd's own certificate allow clientAuth, as its JSON gateway "
+                "needs");
     case EtcdTrouble::kLearner:
       return "add etcd's voting members to --etcd-endpoints";
     case EtcdTrouble::kNoGateway:
