@@ -25,6 +25,7 @@ A write of several steps is decoded again only if its user lacks some right with
 - **Patterns are keys or prefixes.** A scan, a snapshot or a feed names an interval. Whether a general pattern matches all of an interval is hard to decide, while prefixes are intervals themselves.
 - **Scans are refused, not filtered.** A filtered `RANGE` would look like a whole answer. Redis's `SCAN` and `KEYS` ignore the key rules, which would show every key here.
 - **No rules for single commands.** An owner sees steps, so `-del` could not bind the C++ client. Such a rule is an error, since ignoring it would grant more than the file says.
+  The exception is `-delrange`, since a range delete is a step of its own. It came after a trial in which a service's user wiped the ledger, and no log said who had. `-@dangerous` means the same. In Redis it also covers `KEYS` and `INFO`, but here `KEYS` is a bounded read, and ioredis cannot connect without `INFO`.
 - **The native port does not take a plain `AUTH`.** At first its proof needed only the hash, which [was a bug](bugs/a-users-hash-logs-in.md).
 
 ## Rereading

@@ -49,6 +49,8 @@ def test_no_folder_holds_a_dead_value_afterwards_and_all_live_ones_stay(cluster)
     with writer(client) as written:
         assert "Purged the keys" in cluster.run("purge", "rider:", "rider;").stdout
         assert secrets_on_disk(cluster) <= {"live"}
+    log = cluster.dir / "logs/memory-0.log"
+    wait_until(lambda: 'asks to purge the keys from "rider:" to "rider;"' in log.read_text())
     for node in cluster.nodes("memory"):
         cluster.kill(node["name"])
     assert secrets_on_disk(cluster) == {"live"}

@@ -112,6 +112,21 @@ def test_a_user_reaches_only_its_keys(cluster, way):
     assert cluster.patient().execute_command("RANGE", "s", "t", "AT", others) == [b"secret", b"1"]
 
 
+@pytest.mark.parametrize("way", ["owners"])
+def test_a_range_delete_is_logged_with_its_user_unless_it_is_denied(cluster, way):
+    with connect(cluster, way, "trips") as client:
+        assert is_denied(client, f"DELRANGE trip:{way} u")
+        assert not is_denied(client, f"DELRANGE trip:{way} trip:{way}~")
+
+    def lines():
+        return [line for log in cluster.dir.glob("logs/*.log")
+                for line in log.read_text().splitlines() if f"trip:{way}" in line]
+
+    origin = "the native port" if way == "owners" else "127.0.0.1"
+    for line in wait_until(lines):
+        assert f"user trips asks, from {origin}" in line and f"trip:{way}~" in line
+
+
 @pytest.mark.parametrize("way", ["compute-0", "owners"])
 def test_open_connections_follow_the_file(cluster, way):
     with connect(cluster, way, "reader") as client:

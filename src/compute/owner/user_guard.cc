@@ -23,8 +23,14 @@ bool OwnsGroupOf(const io::User& user, std::string_view key) {
 Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
   const wire::Write& write = call.request;
   thread_local std::vector<Operation> first;
-  if (wire::DecodeOperations(write.operations, first, /*count_max=*/1))
-    return wire::DenyTransaction(user, first);
+  if (wire::DecodeOperations(write.operations, first, /*count_max=*/1)) {
+    Denial denial = wire::DenyTransaction(user, first);
+    if (!denial && !write.withdrawn && !first.empty() &&
+        first[0].kind == Operation::Kind::kEraseRange) {
+      wire::LogRangeDelete(user.name, "the native port", first[0].key, first[0].value);
+    }
+    return denial;
+  }
   if (!user.guarded && OwnsGroupOf(user, first.front().key)) return std::nullopt;
   std::vector<Operation> all;
   return wire::DecodeOperations(write.operations, all) ? wire::DenyTransaction(user, all)

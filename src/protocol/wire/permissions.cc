@@ -1,6 +1,7 @@
 #include "protocol/wire/permissions.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "protocol/wire/guards.h"
 
@@ -15,12 +16,16 @@ std::string Unguarded(const io::User& user, std::string_view why) {
   return fmt::format("user {} is guarded: {}", user.name, why);
 }
 
+std::string AllKeys(std::string_view start, std::string_view end) {
+  return fmt::format("all keys from {} to {}", Printable(start),
+                     end.empty() ? "the end" : Printable(end));
+}
+
 Denial DenyInterval(const io::User& user, std::string_view verb, const io::KeySet& keys,
                     const Bounds& interval) {
   if (interval.empty() || keys.Covers(interval.start, interval.end)) return std::nullopt;
-  return fmt::format("user {} has no permission to {} all keys from {} to {}", user.name, verb,
-                     Printable(interval.start),
-                     interval.end.empty() ? "the end" : Printable(interval.end));
+  return fmt::format("user {} has no permission to {} {}", user.name, verb,
+                     AllKeys(interval.start, interval.end));
 }
 
 bool RevealsValue(const Operation& step) {
@@ -76,6 +81,11 @@ Denial DenyTransaction(const io::User& user, std::span<const Operation> steps) {
   if (Denial denial = DenySteps(user, steps)) return denial;
   const std::string_view why = user.guarded ? WhyUnguarded(steps) : "";
   return why.empty() ? Denial() : Unguarded(user, why);
+}
+
+void LogRangeDelete(std::string_view user, std::string_view origin, std::string_view start,
+                    std::string_view end) {
+  spdlog::info("user {} asks, from {}, to delete {}", user, origin, AllKeys(start, end));
 }
 
 }  // namespace weir::wire

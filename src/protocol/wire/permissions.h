@@ -19,4 +19,8 @@ Denial DenySteps(const io::User& user, std::span<const Operation> steps);
 // For all of them.
 Denial DenyTransaction(const io::User& user, std::span<const Operation> steps);
 
+// For one that has been permitted.
+void LogRangeDelete(std::string_view user, std::string_view origin, std::string_view start,
+                    std::string_view end);
+
 }  // namespace weir::wire

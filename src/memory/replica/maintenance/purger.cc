@@ -1,6 +1,7 @@
 #include "memory/replica/maintenance/purger.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
@@ -89,7 +90,11 @@ wire::Purge::Reply Purger::Serve(const wire::Purge& request) {
   if (purge_.id != 0 && purge_.id < request.id) {
     return CheckDisk({.waits_for = "is busy with another purge", .working = true});
   }
-  if (purge_.id != request.id) End();
+  if (purge_.id != request.id) {
+    End();
+    spdlog::info("an operator asks to purge the keys from {} to {}", Printable(request.keys.start),
+                 request.keys.end.empty() ? "the end" : Printable(request.keys.end));
+  }
   purge_ = request;
   asked_at_ = loop_.now();
   Look();
