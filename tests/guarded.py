@@ -7,21 +7,19 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from cluster import WEIR, Cluster
-from conftest import managed_cluster
 
 USER, PASSWORD = "ledger", "of-ledger"
 USERS = Path(__file__).parents[1] / "examples/users"
 
 
-@contextlib.contextmanager
-def guarded_cluster(folder: Path) -> Iterator[Cluster]:
-    """It has the examples' users file."""
-    with managed_cluster(folder / "cluster") as cluster:
-        for name, text in ("users", USERS.read_text()), ("password", PASSWORD):
-            (folder / name).touch(0o600)
-            (folder / name).write_text(text)
-        cluster.up(tls=True, compute_args=f"--users-file={folder / 'users'}")
-        yield cluster
+def start_guarded(cluster: Cluster) -> Cluster:
+    """It gets the examples' users file."""
+    folder = cluster.dir.parent
+    for name, text in ("users", USERS.read_text()), ("password", PASSWORD):
+        (folder / name).touch(0o600)
+        (folder / name).write_text(text)
+    cluster.up(tls=True, compute_args=f"--users-file={folder / 'users'}")
+    return cluster
 
 
 def environment(cluster: Cluster) -> dict[str, str]:

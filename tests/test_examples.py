@@ -7,7 +7,8 @@ import sys
 import pytest
 
 import cpp_program
-from guarded import environment, guarded_cluster
+from conftest import managed_cluster
+from guarded import environment, start_guarded
 from test_halved_postings import NODE
 from test_payments import EXAMPLES
 
@@ -17,8 +18,8 @@ PRINTED = {"trip_ledger": BLOCKS["text"], "payments": BLOCKS[""]}
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with guarded_cluster(tmp_path_factory.mktemp("examples")) as made:
-        yield made
+    with managed_cluster(tmp_path_factory.mktemp("examples") / "cluster") as made:
+        yield start_guarded(made)
 
 
 def run(cluster, *words):

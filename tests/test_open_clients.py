@@ -1,46 +1,11 @@
 """Open bugs that clients meet."""
 
-import signal
-import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from greedy import ask, command, connections
 from open_bugs import open_bug, promise
 from waiting import wait_until
-
-
-@open_bug("a write that the network delays can overwrite its client's later write")
-def test_a_write_on_a_closed_connection_never_lands_after_a_later_one(shared_cluster):
-    client = shared_cluster.patient()
-    with socket.create_server(("127.0.0.1", 0)) as proxy:
-        with socket.create_connection(proxy.getsockname()) as abandoned:
-            abandoned.sendall(command("SET", "state", "open"))
-        with proxy.accept()[0] as accepted, accepted.makefile("rb") as stream:
-            delayed = stream.read()
-    assert client.set("state", "paid")
-
-    def deliver():
-        with connections([shared_cluster.node("compute-0")["resp"]], 1) as [upstream]:
-            return not ask(upstream, delayed).startswith(b"-BUSY")
-
-    wait_until(deliver)
-    promise(client.get("state") == b"paid", "the abandoned write landed last")
-
-
-@open_bug("a client that stands still through a planned stop drops a reply, and resends", race=True)
-def test_a_client_that_pauses_through_a_stop_learns_that_its_write_won(cluster):
-    words = ["node", Path(__file__).parent / "node/paused.js", cluster.node("compute-0")["resp"]]
-    with subprocess.Popen(words, text=True, stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as client:
-        assert client.stdout.readline() == "sent\n"
-        cluster.kill("compute-0", signal.SIGTERM)
-        cluster.start("compute-0")
-        assert cluster.patient().set("other", "v")
-        result = client.communicate(timeout=60)[0]
-    promise(result != "null\n", "the only SET NX of its key was told that it lost")
 
 
 @open_bug("a Redis client that sends too fast falls behind, and gets no BUSY", race=True)

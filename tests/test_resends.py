@@ -1,12 +1,16 @@
 """What docs/clients.md says of stock clients, and that no resend harms a guarded user."""
 
 import itertools
+import signal
 import subprocess
+from urllib.parse import urlsplit
 
 import pytest
 import redis
 
-from guarded import guarded_cluster, plain_proxy
+from conftest import managed_cluster
+from greedy import ask, command, connections
+from guarded import plain_proxy, start_guarded
 from lost_reply import losing_one_reply
 from patience import Patient, patiently
 from test_halved_postings import NODE, post_in_halves
@@ -18,8 +22,8 @@ GROUPS = (f"wallets/{{{number}}}" for number in itertools.count())
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with guarded_cluster(tmp_path_factory.mktemp("resends")) as made:
-        yield made
+    with managed_cluster(tmp_path_factory.mktemp("resends") / "cluster") as made:
+        yield start_guarded(made)
 
 
 @pytest.fixture(scope="module", params=[True, False], ids=["at the port", "at the owner"])
@@ -78,16 +82,21 @@ def test_a_transaction_whose_reply_is_lost_counts_once(cluster, url, group):
     assert cluster.patient().get(f"{group}cash") == b"1"
 
 
-def test_a_write_that_arrives_late_does_not_land_on_a_later_one(cluster, url, group):
-    slow, quick = (Patient.from_url(url) for _ in range(2))
-    with refusal():
-        slow.set(group, "first")
-    assert quick.set(group, "first", nx=True)
-    assert quick.execute_command("SET", group, "second", "IFEQ", "first")
-    assert quick.execute_command("SET", group, "third", "IFEQ", "second")
-    assert not slow.set(group, "first", nx=True)
-    assert not slow.execute_command("SET", group, "second", "IFEQ", "first")
-    assert cluster.patient().get(group) == b"third"
+@pytest.mark.parametrize("condition", [[], ["XX"], ["IFEQ", "new"]], ids=str)
+def test_a_write_that_the_network_delays_never_lands_on_a_later_one(cluster, url, group, condition):
+    parts, client = urlsplit(url), Patient.from_url(url)
+    assert client.set(group, "new", nx=True)
+    delayed = command("SET", group, "open", *condition)
+    assert client.execute_command("SET", group, "paid", "IFEQ", "new")
+
+    def deliver():
+        with connections([f"{parts.hostname}:{parts.port}"], 1) as [upstream]:
+            login = command("AUTH", parts.username or "default", parts.password)
+            assert ask(upstream, login) == b"+OK\r\n"
+            return not (reply := ask(upstream, delayed)).startswith(b"-BUSY") and reply
+
+    assert wait_until(deliver).startswith(b"$-1" if "IFEQ" in condition else b"-NOPERM")
+    assert cluster.patient().get(group) == b"paid"
 
 
 @pytest.mark.parametrize("case", ["ioredis exec", "node-redis exec"])
@@ -108,3 +117,16 @@ def test_each_copy_of_an_unguarded_write_that_a_client_sends_counts_once(
     with losing_one_reply(f"redis://{shared_cluster.node('compute-0')['resp']}", b"INCR") as lossy:
         node("resent.js", case, lossy, group)
     assert int(shared_cluster.patient().get(group)) == count
+
+
+def test_a_client_that_pauses_through_a_stop_is_never_told_that_its_write_lost(new_cluster):
+    new_cluster.up()
+    words = ["node", NODE / "paused.js", new_cluster.node("compute-0")["resp"]]
+    with subprocess.Popen(words, text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as client:
+        assert client.stdout.readline() == "sent\n"
+        new_cluster.kill("compute-0", signal.SIGTERM)
+        new_cluster.start("compute-0")
+        assert new_cluster.patient().set("other", "v")
+        result = client.communicate(timeout=60)[0]
+    assert result.startswith(("OK", "BUSY", "Command aborted"))

@@ -63,10 +63,11 @@ bool Transfer(weir::Client& client, const std::string& receipt, const std::strin
                            {.kind = Kind::kRead, .key = source, .report = Report::kValue}});
     const int64_t balance = seen[1].present ? std::stoll(seen[1].value) : 0;
     if (seen[0].present || balance < cents) return seen[0].present;
-    const weir::Operation unchanged{.kind = Kind::kCheck,
-                                    .key = source,
-                                    .condition = seen[1].present ? Condition::kEquals : Condition::kAbsent,
-                                    .expected = seen[1].value};
+    const weir::Operation unchanged{
+        .kind = Kind::kCheck,
+        .key = source,
+        .condition = seen[1].present ? Condition::kEquals : Condition::kAbsent,
+        .expected = seen[1].value};
     if (Transact(client, {unchanged,
                           {.kind = Kind::kCheck, .key = receipt, .condition = Condition::kAbsent},
                           {.kind = Kind::kPut, .key = receipt, .value = std::to_string(cents)},

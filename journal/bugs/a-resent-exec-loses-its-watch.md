@@ -29,4 +29,4 @@ So the manual says to begin again at `WATCH`.
 
 **Cost.** Each watched transaction is encoded and hashed once more, and compared with all that its connection has in flight, which was not measured. An unwatched transaction that looks like a resend may get one nil, unless it has conditions of its own.
 
-**Tests.** `RefusedExec` in `src/proxy/resp/watch_test.cc`. `tests/test_open_resends.py` shows the resend on another connection.
+**Tests.** `RefusedExec` in `src/proxy/resp/watch_test.cc`. `tests/test_resends.py` shows that a [guarded user](../guarded-users.md), who cannot watch, is safe from the resend on another connection.

@@ -15,6 +15,6 @@ The first idea was SCRAM. But its verifier must be made from the password, and t
 **An overheard login.** Without TLS, that key let anyone with the hash unseal the password. From wire version 12 it also has the secret of an X25519 exchange, whose public keys are the greetings' nonces.
 That costs a node one new key for each connection, and both sides one derivation for a named user.
 
-**What is left.** Without TLS, someone with the hash who poses as a node still learns the password. The caller cannot tell the two apart, as the hash is all that a true node knows of it. A Redis client's `AUTH` is then plain text anyway.
+**Posing as a node.** Without TLS, someone with the hash who posed as a node still learnt the password. The caller could not tell the two apart, as the hash was all that a true node knew of it. From wire version 14 [a password is sent only under TLS](../passwords.md), which closes this.
 
-**Tests.** `src/common/io/security/sealed_password_test.cc`, which also shows what is left.
+**Tests.** `src/common/io/security/sealed_password_test.cc`.

@@ -1,4 +1,4 @@
-# A write on a closed connection can land after its client's later write (open)
+# A write on a closed connection can land after its client's later write
 
 **Found by** the benchmark's checker, which has to excuse such writes.
 
@@ -25,7 +25,7 @@ The history is still linearizable, since a write without a reply may take effect
 or cut off, [fencing](../../docs/commands.md#time-outs) stops the write. Otherwise only the client can, with `IFEQ`. The C++ client numbers its writes, and so
 keeps their order across its connections.
 
-**Test.** `tests/test_open_clients.py`, expected to fail, plays run 1.
+**Test.** `tests/test_resends.py` plays run 1 for a [guarded user](../guarded-users.md), whose late write is refused.
 
 ## Review
 

@@ -30,4 +30,4 @@ The new connection then shows a plain `INCRBY`, whose `EXEC` may follow after an
 A [watch that is lost with its connection](a-planned-stop-drops-a-watch.md) leaves no trace on the new one either. A node could only refuse ioredis every `WATCH`.
 We do not: no ioredis program that uses it could then write at all, and the manual promises that this client works with its default settings.
 
-`tests/test_open_resends.py` shows both.
+A [guarded user](../guarded-users.md) is refused both the plain `INCRBY` and the `WATCH`, as `tests/test_resends.py` shows.

@@ -1,6 +1,6 @@
 # redis-py's transaction() repeats a transaction that has committed
 
-**Found by** an independent tester (a model), on clients. **Open.**
+**Found by** an independent tester (a model), on clients. It is a limit of the protocol, from which a [guarded user](../guarded-users.md) is safe.
 
 **How it showed.** Default clients added 1 to a wallet with `transaction()` while compute nodes were killed. Three runs had 3, 2 and 4 more credits than calls. The manual said that unanswered commands fail with that client.
 
@@ -9,7 +9,7 @@
 **No server can fix it.** A node can always die between the commit and the reply. The repeat reads the new balance, so its bytes are those of a second payment. Redis has the same fault.
 The manual now says so, and asks for a receipt, which the example already had.
 
-**Tests.** `tests/test_open_resends.py` shows it. `tests/test_shared_clients.py` runs the example through kills.
+**Tests.** `tests/test_resends.py` shows that a guarded user is refused that call, and that the example counts once. `tests/test_shared_clients.py` runs the example through kills.
 
 ## Review
 

@@ -5,7 +5,7 @@ import fs from "node:fs";
 import Redis from "ioredis";
 
 async function main() {
-  const client = new Redis(process.argv[2]);
+  const client = new Redis(process.argv[2], { autoResendUnfulfilledCommands: false });
   client.on("error", () => {});
   await client.ping();
   const result = client.set("lock", "mine", "NX").catch((error) => error.message);

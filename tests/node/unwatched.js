@@ -8,7 +8,9 @@ import Redis from "ioredis";
 const [url, wallet] = process.argv.slice(2);
 const [client, other] = [1, 2].map(() => new Redis(url).on("error", () => {}));
 const patiently = (send) =>
-  send().catch(({ message }) => (/BUSY|EXECABORT/.test(message) ? patiently(send) : console.log(message)));
+  send().catch(({ message }) =>
+    /BUSY|EXECABORT/.test(message) ? patiently(send) : console.log(message),
+  );
 
 await patiently(() => client.watch(wallet));
 await patiently(() => other.set(wallet, 0, "NX"));
