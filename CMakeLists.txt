@@ -50,7 +50,7 @@ weir_module(proxy/node weir_node weir_resp)
 weir_module(compute/node weir_proxy_node weir_owner weir_planner)
 weir_module(memory/node weir_node weir_replica)
 weir_module(commands/bench weir_resp nlohmann_json::nlohmann_json)
-weir_module(commands/local weir_control)
+weir_module(commands/local weir_memory_node)
 weir_module(commands/backup weir_node absl::time PkgConfig::zstd)
 weir_module(commands/cli weir_backup weir_bench weir_local weir_compute_node weir_memory_node
             CLI11::CLI11 PkgConfig::systemd)

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import json
 import os
 import shutil
 import subprocess
@@ -12,9 +13,11 @@ import pytest
 import redis
 
 from admin import differences, everything, write
+from closures import up_on_trust
 from cluster import WEIR, weir
 from continuous import Backup, last_point, rfc3339, time_after
 from preload import preload
+from released_folders import post
 from test_backup import filler, refusal
 from test_continuous_backup import emptied, restored, write_until_the_feed_expires
 from test_etcd import replace_etcd
@@ -141,21 +144,19 @@ def test_a_backup_begins_nothing_until_its_cluster_has_an_id(cluster, tmp_path):
         cluster.kill(node["name"])
     replace_etcd(cluster, tmp_path / "nothing")
     cluster.start("etcd-0")
+    # As a compute node of 0.4.1 leaves an empty etcd.
+    record = {"version": 1, "id": "", "ack": "disk", "state": "forming"}
+    post(cluster, "put", key="/weir/cluster", value=json.dumps(record))
     etcd, log = "--etcd-endpoints=" + cluster.node("etcd-0")["address"], tmp_path / "log"
-    node_flags = ["--listen=127.0.0.1:0", "--metrics=127.0.0.1:0", "--lanes=1"]
-    with contextlib.ExitStack() as stack, open(log, "a") as errors:
-        def start(*words):
-            process = stack.enter_context(subprocess.Popen([WEIR, *words, etcd], stderr=errors))
-            stack.callback(process.kill)
-
-        start("compute", "--name=first", "--resp=127.0.0.1:0", *node_flags)
-        wait_until(lambda: '"first"' in weir("status", "--json", etcd, check=False).stdout)
-        start("backup", tmp_path / "backup")
-        wait_until(lambda: "learn the cluster's id" in log.read_text())
-        assert not (tmp_path / "backup").exists()
-        start("memory", "--name=second", f"--data-dir={tmp_path}/second", "--pool-size=64MiB",
-              *node_flags)
-        wait_until((tmp_path / "backup/cluster").exists)
+    with open(log, "a") as errors, subprocess.Popen([WEIR, "backup", tmp_path / "backup", etcd],
+                                                    stderr=errors) as backup:
+        try:
+            wait_until(lambda: "learn the cluster's id" in log.read_text())
+            assert not (tmp_path / "backup").exists()
+            up_on_trust(cluster)
+            wait_until((tmp_path / "backup/cluster").exists)
+        finally:
+            backup.kill()
 
 
 def test_a_stop_waits_for_the_base_or_fails(shared_cluster, tmp_path):

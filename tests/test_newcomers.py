@@ -1,12 +1,14 @@
 """A new node takes a name or an address, or meets an etcd that has lost its data."""
 
 import contextlib
+import shlex
 import shutil
 import signal
 import subprocess
 
 from admin import post_to_etcd
-from cluster import WEIR, wait_until
+from closures import up_on_trust
+from cluster import WEIR, wait_until, weir
 from released_folders import post
 
 
@@ -55,7 +57,7 @@ def test_a_new_node_that_is_first_at_a_wiped_etcd_joins_the_running_cluster(clus
             for name in names:
                 cluster.kill(name, signal.SIGSTOP)
             cluster.start("etcd-0")
-            wait_until(lambda: post(cluster, "range", key="/weir/cluster").get("kvs"))
+            wait_for_log(cluster, "newcomer", "weir init")
         finally:
             for name in names:
                 cluster.kill(name, signal.SIGCONT)
@@ -63,17 +65,40 @@ def test_a_new_node_that_is_first_at_a_wiped_etcd_joins_the_running_cluster(clus
         assert before.encode() in (cluster.dir / "newcomer/node-identity").read_bytes()
 
 
-def test_a_stopped_cluster_returns_to_a_wiped_etcd_that_a_new_node_met_first(cluster):
+def test_a_stopped_cluster_returns_to_a_wiped_etcd_that_new_nodes_met_first(cluster):
     cluster.patient().set("key", "value")
     cluster.down()
     shutil.rmtree(cluster.node("etcd-0")["data_dir"])
     cluster.start("etcd-0")
-    with newcomer(cluster, "memory-3"):
-        wait_for_log(cluster, "newcomer", "serves at")
-        cluster.start("memory-0")
-        cluster.up()
+    names = ["memory-3", "memory-4", "memory-5"]
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            stack.enter_context(newcomer(cluster, name, folder=name))
+        log = cluster.dir / "logs/newcomer.log"
+        wait_until(lambda: log.read_text().count("run: weir init --etcd-endpoints") == len(names))
+        assert not post(cluster, "range", key="/weir/cluster").get("kvs")
+        up_on_trust(cluster)
         assert cluster.patient().get("key") == b"value"
-        assert "memory-3" not in {node["name"] for node in cluster.status()["nodes"]}
+        wait_until(lambda: {*names} < {node["name"] for node in cluster.status()["nodes"]})
+
+
+def test_a_used_node_waits_for_the_command_that_it_prints(cluster, tmp_path):
+    before = cluster.status()["cluster_id"]
+    cluster.down()
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    cluster.start("etcd-0")
+    config = tmp_path / "memory.conf"
+    config.write_text(f"name = memory-0\netcd-endpoints = {cluster.node('etcd-0')['address']}\n"
+                      f"data-dir = {cluster.node('memory-0')['data_dir']}\n")
+    assert "Add --from" in weir("init", "--config", config, check=False).stderr
+    assert "holds no data" in cluster.run("init", "--from", tmp_path / "no", check=False).stderr
+    with newcomer(cluster, "memory-0", folder="memory-0"):
+        wait_for_log(cluster, "newcomer", "weir init")
+        assert "waits with the data" in cluster.run("init", check=False).stderr
+        printed = (cluster.dir / "logs/newcomer.log").read_text().partition(": weir ")[2]
+        assert f'Put back cluster "{before}"' in weir(*shlex.split(printed)).stdout
+        wait_for_log(cluster, "newcomer", "serves at")
+        assert "Nothing to do" in weir("init", "--config", config).stdout
 
 
 def test_a_compute_node_under_a_new_name_leaves_no_ghost_at_its_address(cluster):

@@ -3,7 +3,7 @@
 import errno
 import os
 import shutil
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from threading import Event, Thread
 from unittest import mock
 
@@ -17,25 +17,10 @@ from released_folders import unpack
 from test_clean_stops import NAMES
 from test_disk_errors import fail_opens
 from test_full_devices import fill
-from test_newcomers import newcomer
 from test_upgrade import RELEASED
 from waiting import wait_until
 
 small_device = test_space.small_device
-
-
-@open_bug("a whole set of new nodes that is alone with a wiped etcd forms another cluster")
-def test_a_stopped_cluster_returns_to_a_wiped_etcd_that_three_new_nodes_met_first(cluster):
-    cluster.down()
-    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
-    cluster.start("etcd-0")
-    cluster.start("compute-0")
-    with ExitStack() as stack:
-        for name in ("memory-3", "memory-4", "memory-5"):
-            stack.enter_context(newcomer(cluster, name, folder=name))
-        wait_until(lambda: list(cluster.dir.glob("memory-3/files/range-*")))
-        done = cluster.run("local", "start", "memory-0", check=False)
-        promise(done.returncode == 0, done.stderr)
 
 
 @open_bug("a start that must make a file can lose its reserve to what fills the device",

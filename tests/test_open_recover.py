@@ -1,14 +1,11 @@
 """Open bugs of `weir recover --accept-loss`."""
 
-import shutil
 import signal
 
 from admin import call_etcd
-from interrupted_recovery import FIRST_SET, SECOND_SET
 from open_bugs import open_bug, promise
 from test_promises import in_own_process
 from test_recovery import FIXED, read, recover_during_a_partition
-from test_rival_histories import erase_lineages, recover_around_a_wiped_etcd, refusal_of
 from waiting import wait_until
 
 
@@ -45,26 +42,3 @@ def test_given_up_nodes_are_not_served_although_etcd_and_their_successors_are_go
     wait_until(lambda: cluster.status()["healthy"] or
                "accept-loss" in cluster.run("status", check=False).stdout)
     promise(read(cluster.redis(0)) != b"old", "the old copies answered with an overwritten value")
-
-
-@open_bug("only their clocks order two recoveries if neither left a record")
-def test_a_recovery_that_left_no_record_outlasts_an_earlier_one(new_cluster, tmp_path):
-    cluster = new_cluster
-    recover_around_a_wiped_etcd(cluster, -3600, tmp_path)
-    cluster.down()
-    erase_lineages(cluster, FIRST_SET + SECOND_SET)
-    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
-    for name in ("etcd-0", *FIRST_SET, *SECOND_SET, "compute-0"):
-        cluster.start(name)
-    promise(cluster.patient().get("z") == b"new", "the earlier recovery undid the later")
-
-
-@open_bug("a node whose recovery left no record registers before it is refused")
-def test_a_refused_node_does_not_become_a_member(new_cluster, tmp_path):
-    cluster = new_cluster
-    recover_around_a_wiped_etcd(cluster, -3600, tmp_path)
-    name = SECOND_SET[0]
-    erase_lineages(cluster, [name])
-    assert name not in cluster.run("status", check=False).stdout
-    refusal_of(cluster, name)
-    promise(name not in cluster.run("status", check=False).stdout, "the status lists it")

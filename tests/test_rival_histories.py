@@ -1,19 +1,28 @@
-"""Of two recoveries that knew nothing of each other, only the operator lets one undo the other."""
+"""Of two recoveries that knew nothing of each other, neither undoes the other."""
 
 import os
 import shutil
 import signal
-from pathlib import Path
 from unittest import mock
 
 from admin import call_etcd
+from closures import trust_disks
 from conftest import managed_cluster
 from interrupted_recovery import FIRST_SET, SECOND_SET, lose_the_first_set
 from journal_folders import freeze
 from network import CLIENTS, Network
 from preload import preload
+from test_etcd import replace_etcd
+from test_newcomers import wait_for_log
 from test_promises import in_own_process
 from waiting import wait_until
+
+
+def init_from(cluster, name):
+    """On an empty etcd. `weir local` would look into the folders of the stopped nodes too."""
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    cluster.start("etcd-0")
+    cluster.run("init", "--from", cluster.node(name)["data_dir"])
 
 
 def reopen(cluster):
@@ -41,8 +50,8 @@ def recover_around_a_wiped_etcd(cluster, clock_shift, tmp_path):
     reopen(cluster)
     cluster.patient().set("z", "given up")
     cluster.down()
-    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
-    for name in ("etcd-0", *FIRST_SET, "compute-0", "compute-1"):
+    init_from(cluster, FIRST_SET[0])
+    for name in (*FIRST_SET, "compute-0", "compute-1"):
         if name in FIRST_SET[1:]:
             shutil.rmtree(cluster.node(name)["data_dir"])
         cluster.start(name)
@@ -59,52 +68,44 @@ def test_neither_history_replaces_the_other_and_the_operator_can_choose(new_clus
     cluster = new_cluster
     recover_around_a_wiped_etcd(cluster, -3600, tmp_path)
     for name in SECOND_SET:
-        assert "only this node's version" in refusal_of(cluster, name)
+        refusal_of(cluster, name)
     assert cluster.patient().get("z") == b"new"
 
     cluster.down()
-    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
-    for name in ("etcd-0", *SECOND_SET, "compute-0"):
+    init_from(cluster, SECOND_SET[0])
+    for name in (*SECOND_SET, "compute-0"):
         cluster.start(name)
+    trust_disks(cluster)
     for name in FIRST_SET:
         refusal_of(cluster, name)
     assert cluster.patient().get("z") == b"given up"
 
 
-def test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next(new_cluster, tmp_path):
+def test_an_etcd_that_is_restored_from_a_rivals_backup_stops_no_node(new_cluster, tmp_path):
     cluster = new_cluster
-    recover_around_a_wiped_etcd(cluster, 0, tmp_path)
-    assert "only the cluster's version" in refusal_of(cluster, SECOND_SET[0])
-    word = Path(cluster.node(SECOND_SET[0])["data_dir"]) / "merge-histories"
-    word.touch()
-    for name in SECOND_SET:
+    lose_the_first_set(cluster)
+    reopen(cluster)
+    cluster.down()
+    etcd_dir = cluster.node("etcd-0")["data_dir"]
+    shutil.copytree(etcd_dir, tmp_path / "backup")
+    for name in FIRST_SET[1:]:
+        shutil.rmtree(cluster.node(name)["data_dir"])
+    init_from(cluster, FIRST_SET[0])
+    for name in (*FIRST_SET, "compute-0"):
         cluster.start(name)
-    assert not word.exists()
-    cluster.wait_healthy()
+    reopen(cluster)
+    cluster.patient().set("z", "new")
+
+    replace_etcd(cluster, tmp_path / "backup")
+    cluster.start("etcd-0")
+    for name in (*FIRST_SET, "compute-0"):
+        wait_for_log(cluster, name, "holds a rival history")
     assert cluster.patient().get("z") == b"new"
-
-
-def erase_lineages(cluster, names):
-    """As if their recoveries had been before level 2."""
-    for name in names:
-        for path in Path(cluster.node(name)["data_dir"]).glob("files/node-lineage*"):
-            path.unlink()
-
-
-def test_a_recovery_that_left_no_record_does_not_undo_the_next(new_cluster, tmp_path):
-    cluster = new_cluster
-    recover_around_a_wiped_etcd(cluster, -3600, tmp_path)
-    erase_lineages(cluster, SECOND_SET)
-    for name in SECOND_SET:
-        assert "only this node's version" in refusal_of(cluster, name)
+    cluster.kill("etcd-0")
+    shutil.rmtree(etcd_dir)
+    cluster.start("etcd-0")
+    wait_until(lambda: '"healthy":true' in cluster.run("status", "--json", check=False).stdout)
     assert cluster.patient().get("z") == b"new"
-
-    for name in SECOND_SET:
-        (Path(cluster.node(name)["data_dir"]) / "merge-histories").touch()
-        cluster.start(name)
-    wait_until(lambda: cluster.patient().get("z") == b"given up")
-    cluster.kill(SECOND_SET[0])
-    cluster.start(SECOND_SET[0])
 
 
 def with_rivals_that_never_stop(folder):
@@ -139,9 +140,10 @@ def with_rivals_that_never_stop(folder):
         wait_until(lambda: cluster.metrics("compute-0")["weir_planner_looks_total"] >= looks)
         assert cluster.patient().get("z") == b"new"
         network.heal()
-        wait_until(lambda: not any(map(cluster.running, SECOND_SET)))
+        for name in SECOND_SET:
+            wait_for_log(cluster, name, "holds a rival history")
         assert cluster.patient().get("z") == b"new"
 
 
-def test_rivals_that_were_only_cut_off_are_not_called_and_stop_at_etcd(tmp_path):
+def test_rivals_that_were_only_cut_off_are_not_called_and_ignore_etcd(tmp_path):
     in_own_process(with_rivals_that_never_stop, tmp_path)

@@ -124,6 +124,8 @@ std::string PublicAddress(const NodeOptions& options, const std::string& listen,
 control::Membership::Options Application(const NodeOptions& options, uint16_t port,
                                          uint16_t metrics_port) {
   const HostAndPort own = *ParseAddress(Advertised(options));
+  // An ordinary stop, so that no supervisor starts it again.
+  const auto stop = [] { kill(getpid(), SIGTERM); };
   return {.etcd_endpoints = options.access.etcd_endpoints,
           .member = {.name = options.name,
                      .role = control::Role::kMemory,
@@ -136,9 +138,8 @@ control::Membership::Options Application(const NodeOptions& options, uint16_t po
                      .known_level = kKnownLevel},
           .ack_disk = options.ack_disk,
           .patience = options.etcd_timeout,
-          // An ordinary stop, so that no supervisor starts it again to compete for the name.
-          .founding_level = kKnownLevel,
-          .on_replaced = [] { kill(getpid(), SIGTERM); }};
+          .on_replaced = stop,
+          .on_retired = stop};
 }
 
 }  // namespace weir::node

@@ -12,6 +12,11 @@
 
 namespace weir::node {
 
+[[noreturn]] inline void EndAtOnce() {
+  std::this_thread::sleep_for(1s);  // For the log's thread.
+  std::_Exit(1);
+}
+
 // Ends the process if one of the loops hangs. The node's beats would go on, so it would keep that
 // lane's ranges and clients for ever. It counts its own looks, so a freeze of the whole process is
 // no hang.
@@ -34,8 +39,7 @@ class HangWatch {
         if (count < kMissedCountMax) continue;
         spdlog::error("lane {} has hung for {} s; ending, so that other nodes take over", lane,
                       count * kPeriod / 1s);
-        std::this_thread::sleep_for(kPeriod);  // For the log's thread.
-        std::_Exit(1);
+        EndAtOnce();
       }
     }
   }

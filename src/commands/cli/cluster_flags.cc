@@ -100,6 +100,15 @@ CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& e
       ->transform(CLI::Validator(NormalizeEndpoint, ""));
 }
 
+void AddAckFlag(CLI::App& command, std::function<void(bool)> set) {
+  command
+      .add_option_function<std::string>(
+          "--ack", [set = std::move(set)](const std::string& mode) { set(mode == "disk"); },
+          "Where two replicas must hold a write before it is acknowledged")
+      ->check(CLI::IsMember({"disk", "memory"}))
+      ->default_str("disk");
+}
+
 void AddClientCredentialFlags(CLI::App& command, control::AccessFiles& files) {
   AddFileFlag(command, "--password-file", files.password, "The clients' password");
   AddFileFlag(command, "--tls-ca-file", files.tls.ca,

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
 
 #include "control/membership/access_files.h"
 
 namespace weir::cli {
 
 CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& endpoints);
+// `set` is told whether the flag says disk.
+void AddAckFlag(CLI::App& command, std::function<void(bool)> set);
 
 // --password-file, and the files for TLS to the nodes.
 void AddClientCredentialFlags(CLI::App& command, control::AccessFiles& files);

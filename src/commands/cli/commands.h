@@ -14,7 +14,8 @@ void OnRun(CLI::App& command, std::function<absl::Status()> run);
 // From now on SIGINT and SIGTERM only set this flag. A second one ends the program at once.
 const std::atomic<bool>& CatchInterrupts();
 
-void AddNodeCommands(CLI::App& app);    // compute, memory, proxy
+void AddNodeCommands(CLI::App& app);  // compute, memory, proxy
+void AddInitCommand(CLI::App& app);
 void AddLocalCommands(CLI::App& app);   // local up, start, add, down
 void AddAdminCommands(CLI::App& app);   // status, split, move, recover
 void AddBackupCommands(CLI::App& app);  // backup, dump, restore

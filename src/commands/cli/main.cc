@@ -56,6 +56,7 @@ int Run(const std::vector<std::string>& words) {
   app.set_version_flag("--version", "weir " WEIR_VERSION);
   app.require_subcommand(0, 1);
   weir::cli::AddLocalCommands(app);
+  weir::cli::AddInitCommand(app);
   weir::cli::AddNodeCommands(app);
   weir::cli::AddAdminCommands(app);
   weir::cli::AddBackupCommands(app);

@@ -72,12 +72,7 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
   AddProcessFlags(command, node, cores_per_lane, default_lanes_max);
   command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")
       ->type_name("NAME");
-  command
-      .add_option_function<std::string>(
-          "--ack", [&node](const std::string& mode) { node.ack_disk = mode == "disk"; },
-          "Where two replicas must hold a write before it is acknowledged")
-      ->check(CLI::IsMember({"disk", "memory"}))
-      ->default_str("disk");
+  AddAckFlag(command, [&node](bool disk) { node.ack_disk = disk; });
 }
 
 template <class Options>

@@ -15,7 +15,9 @@
 #include "common/base/keys.h"
 #include "common/base/units.h"
 #include "control/etcd/registry.h"
+#include "control/membership/init.h"
 #include "control/status/status.h"
+#include "memory/node/stored_cluster.h"
 
 namespace weir::local {
 namespace {
@@ -130,19 +132,34 @@ absl::StatusOr<bool> RunsOn(const Layout& layout, const Node& node, Duration tim
   return true;
 }
 
-// Its memory nodes would otherwise wait for the nodes of an earlier cluster, and there are none.
-absl::Status FoundIfBlank(const Layout& layout) {
-  const bool used = std::ranges::any_of(layout.nodes, [&](const Node& node) {
-    std::error_code error;
-    return node.role != Role::kEtcd &&
-           (FindProcess(layout, node) || fs::exists(layout.DataDir(node), error) || error);
-  });
-  if (used) return absl::OkStatus();
+// Runs `weir init` if etcd holds no cluster, from the folders if they are used.
+absl::Status InitIfEmpty(const Layout& layout) {
   const auto access = OwnAccessTo(layout);
   WEIR_TRY(access.status());
   control::Etcd etcd(access->etcd_endpoints);
-  return control::FoundCluster(etcd, layout.settings.at("ack") == control::AckName(true),
-                               kKnownLevel);
+  const absl::StatusOr<control::ClusterState> state = ReadState(etcd, control::kClusterKey);
+  if (!state.ok() || state->HoldsCluster()) return state.status();
+  control::Init init{.ack_disk = layout.settings.at("ack") == control::AckName(true), .pause = 0s};
+  absl::Status unreadable;
+  for (const Node& node : layout.nodes) {
+    if (node.role != Role::kMemory && node.role != Role::kCompute) continue;
+    if (FindProcess(layout, node)) init.pause = control::kInitPause;
+    if (node.role != Role::kMemory) continue;
+    const auto stored = weir::node::ReadStoredCluster(layout.DataDir(node));
+    unreadable.Update(stored.status());
+    if (stored.ok() && *stored) init.folders.push_back(**stored);
+  }
+  if (init.folders.empty()) WEIR_TRY(unreadable);
+  return control::InitCluster(etcd, init).status();
+}
+
+absl::Status AwaitInit(const Layout& layout, const Launch& launch) {
+  absl::Status outcome;
+  WEIR_TRY(launch.Await([&] {
+    outcome = InitIfEmpty(layout);
+    return absl::IsUnavailable(outcome) ? Text(outcome) : "";
+  }));
+  return outcome;
 }
 
 absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
@@ -161,7 +178,7 @@ absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
     }
     if (role != Role::kEtcd) continue;
     WEIR_TRY(launch.Await([&] { return EtcdObstacle(layout); }));
-    WEIR_TRY(launch.Await([&] { return Text(FoundIfBlank(layout)); }));
+    WEIR_TRY(AwaitInit(layout, launch));
   }
   for (const Node& node : layout.nodes) {
     if (node.role != Role::kProxy) continue;
@@ -208,6 +225,10 @@ absl::StatusOr<std::string> StartOne(Layout& layout, Node& node, Duration timeou
     if (absl::Status etcd = CheckEtcd(layout); absl::IsAlreadyExists(etcd)) return etcd;
   }
   Launch launch(layout, timeout);
+  if (node.role == Role::kMemory || node.role == Role::kCompute) {
+    // The node itself tells of an etcd that is away.
+    if (absl::Status init = InitIfEmpty(layout); !absl::IsUnavailable(init)) WEIR_TRY(init);
+  }
   absl::Status outcome = launch.Start(node);
   if (outcome.ok()) outcome = launch.Await([&] { return OneNodeObstacle(layout, node); });
   if (NeedsUndo(outcome)) launch.Undo();

@@ -59,6 +59,8 @@ class ComputeNode final : public Node {
                  self.address);
     }
 
+    // As a crash, so that a supervisor starts the node again, and so that it hands nothing over.
+    application.on_retired = EndAtOnce;
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);

@@ -11,7 +11,7 @@ namespace weir::control {
 class Withdrawals {
  public:
   void Learn(const ClusterState& news) {
-    if (news.record) lineage_.insert(news.record->lineage.begin(), news.record->lineage.end());
+    if (news.record) lineage_.merge(std::set(news.record->lineage.recoveries));
     for (const auto& [name, member] : news.members) {
       Start& latest = starts_[name];
       if (member.start > latest.number) latest = {member.start, lineage_.size()};
@@ -31,7 +31,7 @@ class Withdrawals {
     size_t recovery_count = 0;  // When it was first seen.
   };
 
-  Lineage lineage_;  // All that etcd ever had.
+  std::set<RecoveryId> lineage_;  // All that etcd ever had.
   std::map<std::string, Start> starts_;
 };
 

@@ -10,9 +10,9 @@ constexpr RecoveryId kSecond{2 * kEpochLeap, 7};
 const Member kWithdrawn{.name = "m", .start = 1};
 const Member kReturned{.name = "m", .address = "m:1", .start = 2};
 
-bool Heeds(Withdrawals& withdrawals, Lineage lineage, const Member& member) {
-  withdrawals.Learn(
-      {.record = ClusterRecord{.lineage = std::move(lineage)}, .members = {{member.name, member}}});
+bool Heeds(Withdrawals& withdrawals, std::set<RecoveryId> lineage, const Member& member) {
+  withdrawals.Learn({.record = ClusterRecord{.lineage = {std::move(lineage)}},
+                     .members = {{member.name, member}}});
   return !withdrawals.IsOutdated(member);
 }
 

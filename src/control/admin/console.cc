@@ -61,7 +61,7 @@ absl::Status Console::Refresh() {
 absl::Status Console::Look() {
   auto state = ReadStateOf(*cluster_, etcd_);
   WEIR_TRY(state.status());
-  if (!state->record) return absl::NotFoundError("no Weir node has joined this etcd");
+  if (!state->record) return NoCluster();
   Look(*std::move(state));
   return absl::OkStatus();
 }

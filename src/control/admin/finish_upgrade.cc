@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "control/admin/console.h"
+#include "control/etcd/registry.h"
 #include "control/view/closure.h"
 #include "control/view/upgrade.h"
 
@@ -39,7 +40,7 @@ absl::Status RaiseClusterLevel(Etcd& etcd, const std::string& local_dir) {
     ClusterState state;
     for (const Etcd::Entry& entry : members->entries)
       WEIR_TRY(state.Apply(entry.key, entry.value, 0));
-    if (!state.record) return absl::NotFoundError("no Weir node has joined this etcd");
+    if (!state.record) return NoCluster();
     const Upgrade upgrade = Upgrade::Of(state);
     if (const std::vector<std::string>& old = upgrade.older; !old.empty()) {
       return absl::FailedPreconditionError(

@@ -125,14 +125,14 @@ std::optional<Failure> Exchange(HttpClient& client, httplib::Request request, Du
   }
 }
 
-// Leaves `id` empty if the member holds none, or will not say. Fails only if it does not answer.
-std::optional<Failure> ReadClusterId(HttpClient& client, Duration timeout, std::string& id) {
+// Leaves its id empty if the member holds none, or will not say. Fails only if it does not answer.
+std::optional<Failure> ReadRecord(HttpClient& client, Duration timeout, ClusterRecord& record) {
   const auto read = [&](const json& reply) {
     ClusterState state;
     for (const json& pair : reply.value("kvs", json::array())) {
       state.Apply(kClusterKey, Bytes(pair, "value"), 0).IgnoreError();
     }
-    if (state.record) id = state.record->id;
+    if (state.record) record = *std::move(state.record);
   };
   const auto failure =
       Exchange(client, PostRequest(kRangePath, {{"key", ToBase64(kClusterKey)}}), timeout, read);
@@ -157,7 +157,7 @@ int64_t FetchQuota(HttpClient& client) {
 }  // namespace
 
 Etcd::Etcd(const EtcdEndpoints& endpoints)
-    : endpoints_(endpoints.urls), cluster_(endpoints.cluster) {
+    : endpoints_(endpoints.urls), cluster_(endpoints.cluster), lineage_(endpoints.lineage) {
   std::signal(SIGPIPE, SIG_IGN);  // httplib does not send with MSG_NOSIGNAL.
   for (const std::string& endpoint : endpoints_) {
     auto& client = **clients_.emplace_back(std::make_unique<HttpClient>(endpoint, endpoints.tls));
@@ -172,13 +172,13 @@ Etcd::~Etcd() = default;
 
 absl::Status Etcd::Adopt(const std::string& id) {
   for (size_t index = 0; index < clients_.size(); ++index) {
-    std::string other;
-    if (index == current_ || ReadClusterId(*clients_[index], kAnswerTimeout, other)) continue;
-    if (other.empty() || other == id) continue;
+    ClusterRecord other;
+    if (index == current_ || ReadRecord(*clients_[index], kAnswerTimeout, other)) continue;
+    if (other.id.empty() || other.id == id) continue;
     return absl::FailedPreconditionError(
         fmt::format("etcd at {} holds cluster {}, but etcd at {} holds another cluster, {}; give "
                     "--etcd-endpoints only the members of one",
-                    endpoints_[current_], Printable(id), endpoints_[index], Printable(other)));
+                    endpoints_[current_], Printable(id), endpoints_[index], Printable(other.id)));
   }
   cluster_->Adopt(id);
   return absl::OkStatus();
@@ -191,8 +191,8 @@ void Etcd::PassOverIfSlow(Duration delay) {
   for (size_t step = 1; step < clients_.size(); ++step) {
     const size_t index = (current_ + step) % clients_.size();
     const auto serves = [&](Duration timeout) {
-      std::string id;
-      return !ReadClusterId(*clients_[index], timeout, id) && id == cluster_->get();
+      ClusterRecord held;
+      return !ReadRecord(*clients_[index], timeout, held) && held.id == cluster_->get();
     };
     // The first call may have to connect, so only the second is timed.
     if (!serves(usual)) continue;
@@ -215,20 +215,21 @@ absl::Status Etcd::Post(const char* path, const json& request,
     if (answer.contains("header")) term_ = Number(answer["header"], "raft_term");
   };
   const auto is_another_with_the_cluster = [&](const std::unique_ptr<HttpClient>& other) {
-    std::string id;
-    return other != clients_[current_] && !ReadClusterId(*other, timeout, id) && !id.empty() &&
-           (cluster_->get().empty() || id == cluster_->get());
+    ClusterRecord held;
+    return other != clients_[current_] && !ReadRecord(*other, timeout, held) && !held.id.empty() &&
+           (cluster_->get().empty() || held.id == cluster_->get());
   };
   std::vector<std::string> failures;
   EtcdTrouble trouble = EtcdTrouble::kUnreachable;
   for (; failures.size() < clients_.size(); current_ = (current_ + 1) % clients_.size()) {
     HttpClient& client = *clients_[current_];
-    std::string id;
+    ClusterRecord held;
+    const std::string& id = held.id;
     std::optional<Failure> failure;
     const Instant began = Now();
     // A renewal is in a hurry, and another etcd merely does not know the lease.
     if (path != std::string_view(kRenewalPath)) {
-      failure = ReadClusterId(client, timeout, id);
+      failure = ReadRecord(client, timeout, held);
       if (!failure && id.empty() && std::ranges::any_of(clients_, is_another_with_the_cluster))
         failure = {EtcdTrouble::kOther, "it lacks the cluster that another endpoint holds"};
     }
@@ -236,6 +237,10 @@ absl::Status Etcd::Post(const char* path, const json& request,
     if (!id.empty() && cluster_->get().empty()) WEIR_TRY(Adopt(id));
     if (!id.empty() && id != cluster_->get()) {
       failure = {EtcdTrouble::kOther, "it holds another cluster, " + Printable(id)};
+    } else if (lineage_->IsRivalOf(held.lineage)) {
+      failure = {EtcdTrouble::kOther,
+                 "it holds a rival history of this cluster; if it was restored from a backup, "
+                 "empty it, and the running nodes fill it again"};
     }
     if (!failure) failure = Exchange(client, PostRequest(path, request), timeout, take);
     if (!failure && !id.empty()) PassOverIfSlow(delay);
@@ -345,6 +350,14 @@ absl::StatusOr<Etcd::Renewal> Etcd::RenewLease(int64_t lease, Duration timeout) 
 
 absl::Status Etcd::RevokeLease(int64_t lease) {
   return Post("/v3/lease/revoke", {{"ID", std::to_string(lease)}}, [](const json&) {});
+}
+
+absl::StatusOr<Etcd::LogPosition> Etcd::ReadLogPosition() {
+  LogPosition position;
+  WEIR_TRY(Post("/v3/maintenance/status", json::object(), [&](const json& reply) {
+    position = {Number(reply, "raftIndex"), RevisionOf(reply)};
+  }));
+  return position;
 }
 
 absl::StatusOr<Etcd::Usage> Etcd::ReadUsage() {

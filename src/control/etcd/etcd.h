@@ -25,7 +25,8 @@ class HttpClient;
 // it safe to repeat. A member that is slow is left for one that is much quicker.
 //
 // An address may have passed to another etcd. So a member that holds another Weir cluster than was
-// first found counts as failed, and if members differ at first, all calls fail.
+// first found, or a rival history of it, counts as failed. If members differ at first, all calls
+// fail.
 class Etcd {
  public:
   struct Entry {
@@ -53,6 +54,12 @@ class Etcd {
     bool corrupt = false;
   };
 
+  // Of one member. Its revision is no later than its index.
+  struct LogPosition {
+    int64_t raft_index = 0;
+    int64_t revision = 0;
+  };
+
   static constexpr Duration kAnswerTimeout = 2s;
 
   // Limits on one Commit(), inside etcd's defaults even if each change holds two of the longest
@@ -76,6 +83,7 @@ class Etcd {
   absl::StatusOr<Renewal> RenewLease(int64_t lease, Duration timeout = kAnswerTimeout);
   absl::Status RevokeLease(int64_t lease);
 
+  absl::StatusOr<LogPosition> ReadLogPosition();
   absl::StatusOr<Usage> ReadUsage();
   // Drops the history before the revision, of all keys. OutOfRange if that has been done.
   absl::Status Compact(int64_t revision);
@@ -95,6 +103,9 @@ class Etcd {
   void InterruptUntil(Latch& stopped);
 
   const std::vector<std::string>& endpoints() const { return endpoints_; }
+  // Of the cluster that was first found there; empty until then.
+  std::string cluster_id() const { return cluster_->get(); }
+  KnownLineage& known_lineage() const { return *lineage_; }
   // As of the last answer. It changes when etcd elects a leader.
   int64_t term() const { return term_; }
 
@@ -112,6 +123,7 @@ class Etcd {
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<HttpClient>> clients_;
   std::shared_ptr<io::ClusterId> cluster_;
+  std::shared_ptr<KnownLineage> lineage_;
   size_t current_ = 0;
   Duration last_delay_{};
   Instant next_comparison_;

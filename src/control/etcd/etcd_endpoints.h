@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/io/security/credentials.h"
+#include "control/etcd/known_lineage.h"
 
 namespace weir::control {
 
@@ -13,6 +14,8 @@ struct EtcdEndpoints {
   std::shared_ptr<io::TlsContext> tls;  // Exactly if they say https.
   // The first cluster that was found there. All copies share it.
   std::shared_ptr<io::ClusterId> cluster = std::make_shared<io::ClusterId>();
+  // Likewise. An etcd that holds a rival of it counts as another cluster's.
+  std::shared_ptr<KnownLineage> lineage = std::make_shared<KnownLineage>();
 };
 
 }  // namespace weir::control

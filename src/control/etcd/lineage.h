@@ -1,7 +1,11 @@
 #pragma once
 
-#include <algorithm>
+// The rule of histories: a node that took no part in a recovery never joins that cluster again, and
+// two histories are never merged. See docs/formats/etcd.md.
+
+#include <map>
 #include <set>
+#include <string>
 
 #include "common/base/codec.h"
 #include "common/base/types.h"
@@ -17,18 +21,42 @@ struct RecoveryId {
   auto operator<=>(const RecoveryId&) const = default;
 };
 
-// The recoveries that a history of the cluster has been through. A plan leaps above all that it
-// knows, so epochs order two histories only if one's lineage includes the other's.
-using Lineage = std::set<RecoveryId>;
+// A node together with what it remembers, as others may use its name before and after.
+struct Participant {
+  std::string name;
+  Fixed64 memory;  // A memory node's pair id, or a compute node's start.
+  WEIR_FIELDS(name, memory)
 
-// Below this, no recovery is recorded.
+  bool operator==(const Participant&) const = default;
+};
+
+// The recoveries that a history of the cluster has been through.
+struct Lineage {
+  std::set<RecoveryId> recoveries;
+  // The latest that names its survivors: the nodes that took part in it. Each of those had passed
+  // the earlier recoveries, so their names are not kept. Before level 3, no recovery named any.
+  RecoveryId named;
+  std::vector<Participant> survivors;
+
+  bool operator==(const Lineage&) const = default;
+
+  RecoveryId latest() const { return recoveries.empty() ? RecoveryId() : *recoveries.rbegin(); }
+  bool Includes(const Lineage& other) const;
+  // Each has a recovery that the other lacks.
+  bool IsRivalOf(const Lineage& other) const { return !Includes(other) && !other.Includes(*this); }
+  // Whether a node of this history is shut out, if that is the latest recovery that it knows.
+  bool Retires(const Participant& node, const RecoveryId& latest_known) const;
+  // Adds what the other knows, which must not be a rival.
+  void Extend(const Lineage& other);
+  // It must be later than all others.
+  void Add(const RecoveryId& recovery, std::vector<Participant> its_survivors);
+};
+
+// Below the first, no recovery is recorded, and below the second none names its survivors.
 inline constexpr uint32_t kLineageLevel = 2;
+inline constexpr uint32_t kSurvivorsLevel = 3;
 
-inline bool AreRivals(const Lineage& a, const Lineage& b) {
-  return !std::ranges::includes(a, b) && !std::ranges::includes(b, a);
-}
-
-// The operator's word, in a memory node's data folder, that epochs may order rivals after all.
-inline constexpr const char* kMergeFile = "merge-histories";
+// The lowest level at which it may be stored.
+uint32_t LevelOf(const Lineage& lineage);
 
 }  // namespace weir::control

@@ -19,6 +19,7 @@ const std::string kRoutePrefix = kKeyPrefix + "ranges/";
 const std::string kRecoveryOrderPrefix = kKeyPrefix + "decrees/";
 const std::string kAssignmentPrefix = kKeyPrefix + "pins/";
 const std::string kDrainPrefix = kKeyPrefix + "drains/";
+const std::string kWaitingPrefix = kKeyPrefix + "waiting/";
 
 std::string Versioned(json value) {
   value["version"] = kVersion;
@@ -71,6 +72,8 @@ json ToJson(const RecoveryId& recovery) {
   return {{"epoch", recovery.epoch}, {"draw", recovery.draw}};
 }
 
+RecoveryId ParseRecovery(const json& value) { return {value.at("epoch"), value.at("draw")}; }
+
 ClusterRecord ParseRecord(const json& value) {
   ClusterRecord record{.id = value.at("id"),
                        .ack_disk = value.at("ack") == AckName(true),
@@ -78,7 +81,14 @@ ClusterRecord ParseRecord(const json& value) {
                        .level = value.value("level", kFirstLevel)};
   if (value.contains("first_range")) record.first_range = ParseDescriptor(value["first_range"]);
   for (const json& recovery : value.value("lineage", json::array()))
-    record.lineage.insert(RecoveryId{recovery.at("epoch"), recovery.at("draw")});
+    record.lineage.recoveries.insert(ParseRecovery(recovery));
+  if (!value.contains("survivors")) return record;
+  const json& survivors = value["survivors"];
+  record.lineage.named = ParseRecovery(survivors);
+  if (!record.lineage.recoveries.contains(record.lineage.named))
+    throw std::out_of_range("the survivors are of no listed recovery");
+  for (const auto& [name, memory] : survivors.at("nodes").items())
+    record.lineage.survivors.push_back({name, std::stoull(memory.get<std::string>(), nullptr, 16)});
   return record;
 }
 
@@ -142,6 +152,8 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     Update(assignments, Unhex(key.substr(kAssignmentPrefix.size())), value, ParseNode);
   } else if (key.starts_with(kDrainPrefix)) {
     Update(drains, key.substr(kDrainPrefix.size()), value, ParseNode);
+  } else if (key.starts_with(kWaitingPrefix)) {
+    Update(waiting, key.substr(kWaitingPrefix.size()), value, ParseRecord);
   }
   return absl::OkStatus();
 } catch (const OtherVersion& version) {
@@ -159,6 +171,7 @@ std::string LiveKey(const std::string& name) { return kLivePrefix + name; }
 std::string DrainKey(const std::string& name) { return kDrainPrefix + name; }
 std::string JournalKey(const std::string& name) { return kKeyPrefix + "journals/" + name; }
 std::string LineageKey(const std::string& name) { return kKeyPrefix + "lineages/" + name; }
+std::string WaitingKey(const std::string& name) { return kWaitingPrefix + name; }
 std::string RouteKey(RangeId range) { return kRoutePrefix + RangeName(range); }
 std::string RecoveryOrderKey(const Bounds& bounds) {
   return kRecoveryOrderPrefix + Hex(bounds.start) + "-" + Hex(bounds.end);
@@ -171,7 +184,13 @@ std::string ToValue(const ClusterRecord& record) {
                 {"state", record.formed ? "formed" : "forming"},
                 {"level", record.level}};
   if (record.first_range) value["first_range"] = ToJson(*record.first_range);
-  for (const RecoveryId& recovery : record.lineage) value["lineage"].push_back(ToJson(recovery));
+  const Lineage& lineage = record.lineage;
+  for (const RecoveryId& one : lineage.recoveries) value["lineage"].push_back(ToJson(one));
+  if (lineage.named != RecoveryId()) {
+    json& nodes = (value["survivors"] = ToJson(lineage.named))["nodes"] = json::object();
+    for (const auto& [name, memory] : lineage.survivors)
+      nodes[name] = fmt::format("{:016x}", memory.value);
+  }
   return Versioned(value);
 }
 

@@ -4,6 +4,7 @@
 
 #include <absl/status/status.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -46,7 +47,7 @@ struct Member {
 };
 
 struct ClusterRecord {
-  // Random. Empty until a memory node has joined, because only those can remember an earlier one.
+  // Random. It is empty only if a compute node from before 0.5 has found etcd empty.
   std::string id;
   bool ack_disk = true;
   std::optional<Descriptor> first_range;
@@ -54,6 +55,12 @@ struct ClusterRecord {
   bool formed = false;
   uint32_t level = kFirstLevel;
   Lineage lineage;
+
+  // With the level that it needs. It must not be a rival.
+  void Extend(const Lineage& other) {
+    lineage.Extend(other);
+    level = std::max(level, LevelOf(lineage));
+  }
 };
 
 // All of Weir's keys in etcd at one revision.
@@ -72,7 +79,10 @@ struct ClusterState {
   std::map<std::string, std::string> drains;
   // The digest of the memory nodes' disks for which the change feed's log was last repaired.
   std::string feed_disks;
+  // The memory nodes that wait for `weir init`, with what their folders say.
+  std::map<std::string, ClusterRecord> waiting;
 
+  bool HoldsCluster() const { return record && !record->id.empty(); }
   bool IsDraining(const std::string& node) const { return drains.contains(node); }
   bool IsAssigned(const Bounds& bounds) const {
     const auto assignment = assignments.lower_bound(bounds.start);
@@ -97,6 +107,7 @@ std::string LiveKey(const std::string& name);
 std::string DrainKey(const std::string& name);
 std::string JournalKey(const std::string& name);
 std::string LineageKey(const std::string& name);
+std::string WaitingKey(const std::string& name);
 std::string RouteKey(RangeId range);
 std::string RecoveryOrderKey(const Bounds& bounds);
 std::string AssignmentKey(std::string_view key);

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "common/base/check.h"
 #include "control/membership/cluster.h"
 
@@ -24,10 +22,15 @@ absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix) {
   return state;
 }
 
+absl::Status NoCluster() {
+  return absl::NotFoundError(
+      "this etcd holds no cluster; `weir init` founds one, or puts back one that etcd has lost");
+}
+
 absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd) {
   auto state = ReadState(etcd);
   if (!state.ok() || !state->record || cluster.Adopt(state->record->id)) return state;
-  if (state->record->id.empty()) return absl::NotFoundError("no memory node has joined this etcd");
+  if (state->record->id.empty()) return NoCluster();
   return absl::AlreadyExistsError(fmt::format(
       "cluster {} is not running at {}: the etcd there holds another cluster, {}",
       Printable(cluster.get()), etcd.endpoints().front(), Printable(state->record->id)));
@@ -57,29 +60,13 @@ absl::StatusOr<ClusterRecord> ChangeRecord(
     ClusterState state;
     WEIR_TRY(state.Apply(kClusterKey, before->value, 0));
     WEIR_TRY(change(state.record));
-    if (!state.record) return absl::NotFoundError("etcd has no record of a Weir cluster");
+    if (!state.record) return NoCluster();
     const Etcd::Entry after{kClusterKey, ToValue(*state.record)};
     if (after.value == before->value) return *state.record;
     const auto stored = etcd.Commit({&*before, 1}, {&after, 1});
     WEIR_TRY(stored.status());
     if (*stored) return *state.record;
   }
-}
-
-absl::Status FoundCluster(Etcd& etcd, bool ack_disk, uint32_t level) {
-  const absl::StatusOr<ClusterState> joined = ReadState(etcd, MemberKey(""));
-  WEIR_TRY(joined.status());
-  for (const auto& [name, member] : joined->members) level = std::min(level, member.known_level);
-  std::random_device random;
-  const auto id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
-  const auto found = [&](std::optional<ClusterRecord>& record) {
-    if (!record) record = ClusterRecord{.ack_disk = ack_disk};
-    if (!record->id.empty()) return absl::OkStatus();
-    record->id = id;
-    record->level = std::max(record->level, level);
-    return absl::OkStatus();
-  };
-  return ChangeRecord(etcd, found).status();
 }
 
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,

@@ -14,6 +14,9 @@ void ApplyAll(const std::vector<Etcd::Entry>& entries, ClusterState& state);
 // Of the keys that start with `prefix`.
 absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix = kKeyPrefix);
 
+// What a command says of an etcd that holds no cluster.
+absl::Status NoCluster();
+
 // For commands. Fails with AlreadyExists if etcd holds another cluster than this one, which it
 // sets if it is unknown.
 absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd);
@@ -22,10 +25,6 @@ absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd);
 // atomically. It runs again if someone else wrote meanwhile. Returns the record as stored.
 absl::StatusOr<ClusterRecord> ChangeRecord(
     Etcd& etcd, absl::FunctionRef<absl::Status(std::optional<ClusterRecord>&)> change);
-
-// Gives etcd's cluster a new id, unless it has one.
-// It begins at that level, unless a node that has joined knows only a lower one.
-absl::Status FoundCluster(Etcd& etcd, bool ack_disk, uint32_t level);
 
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete = {});

@@ -18,8 +18,11 @@ struct LevelsTest : testing::Test {
                        .role = Role::kMemory,
                        .address = name + ":1",
                        .release = "0.2.0",
-                       .known_level = known_level},
-            .founding_pause = 0s};
+                       .known_level = known_level}};
+  }
+  void SetUp() override {
+    const Etcd::Entry record{kClusterKey, ToValue(ClusterRecord{.id = "id"})};
+    ASSERT_TRUE(*etcd.Commit({}, {&record, 1}));
   }
   absl::Status StartAndStop(const std::string& name, uint32_t known_level) const {
     return Membership::Join(Node(name, known_level)).status();

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "common/base/clock.h"
 #include "control/etcd/registry.h"
 #include "control/etcd/test_etcd.h"
 #include "control/membership/membership.h"
@@ -13,109 +12,118 @@ using testing::HasSubstr;
 constexpr RecoveryId kFirst{kEpochLeap, 7};
 constexpr RecoveryId kSecond{2 * kEpochLeap, 7};
 constexpr RecoveryId kThird{3 * kEpochLeap, 7};
+constexpr uint64_t kPairId = 5;
+
+Lineage After(Lineage lineage, const RecoveryId& recovery, std::vector<Participant> survivors) {
+  lineage.Add(recovery, std::move(survivors));
+  return lineage;
+}
 
 struct LineageTest : testing::Test {
-  Membership::Options Node(Lineage lineage) const {
+  Membership::Options Node(std::optional<Lineage> lineage) const {
     return {.etcd_endpoints = server.endpoints(),
-            .member = {.name = "m", .role = Role::kMemory, .address = "m:1", .known_level = 2},
+            .member = {.name = "m", .role = Role::kMemory, .address = "m:1", .known_level = 3},
             .cluster_id = "id",
+            .pair_id = kPairId,
             .lineage = std::move(lineage)};
   }
-  std::string Join(Lineage lineage) const {
+  std::string Join(std::optional<Lineage> lineage) const {
     return Membership::Join(Node(std::move(lineage))).status().ToString();
-  }
-  std::string CheckFolders(Lineage clusters, const Lineage& stored, Epoch promise) const {
-    const LineageKeeper keeper(server.endpoints(), "m", std::move(clusters));
-    return keeper.CheckFolders(stored, promise).ToString();
   }
   void Store(Lineage lineage) {
     const Etcd::Entry record{kClusterKey,
                              ToValue(ClusterRecord{.id = "id", .lineage = std::move(lineage)})};
     ASSERT_TRUE(etcd.Commit({}, {&record, 1}).ok());
   }
-  Lineage Stored() { return ReadState(etcd).value().record.value().lineage; }
+  ClusterState State() { return ReadState(etcd).value(); }
+  Lineage Stored() { return State().record.value().lineage; }
 
   TestEtcd server;
   Etcd etcd{server.endpoints()};
 };
 
-TEST_F(LineageTest, ANodeJoinsItsAncestorsAndDescendantsButNoRival) {
-  EXPECT_EQ(Join({kFirst}), "OK");
-  EXPECT_EQ(Join({kFirst, kSecond}), "OK");
-  EXPECT_EQ(Join({}), "OK");
-  EXPECT_THAT(Join({kFirst, kThird}), HasSubstr("only this node's version"));
-  EXPECT_THAT(Join({kFirst, {kSecond.epoch, 8}}), HasSubstr("only one version"));
-  EXPECT_EQ(Stored(), (Lineage{kFirst, kSecond}));
-  Store({kThird});
-  EXPECT_THAT(Join({kFirst}), HasSubstr("only the cluster's version"));
+TEST_F(LineageTest, ARivalIsRefusedAndLeavesNoTrace) {
+  const Lineage clusters{{kFirst, kSecond}};
+  Store(clusters);
+  EXPECT_THAT(Join(Lineage{{kFirst, kThird}}), HasSubstr("rival histories"));
+  EXPECT_THAT(Join(Lineage{{kFirst, {kSecond.epoch, 8}}}), HasSubstr("may hold the only copy"));
+  EXPECT_EQ(Stored(), clusters);
+  EXPECT_TRUE(State().members.empty());
 }
 
-TEST_F(LineageTest, TheRefusalSaysWhatEachChoiceGivesUp) {
-  Store({kSecond});
-  const std::string refusal = Join({kFirst});
-  EXPECT_LT(refusal.find("If etcd was restored"), refusal.find("empty folders"));
-  EXPECT_THAT(refusal, HasSubstr("may hold the only copy of some keys"));
-  EXPECT_THAT(refusal, HasSubstr("keys that only one has reopened then lose the other's version"));
+TEST_F(LineageTest, ARecoveryThatNamesNoSurvivorsRetiresNobody) {
+  Store({{kFirst, kSecond}});
+  EXPECT_EQ(Join(Lineage{{kFirst}}), "OK");
+  EXPECT_EQ(Join(Lineage()), "OK");
 }
 
-TEST_F(LineageTest, ARecoveryWithoutARecordIsARivalOfAnyLowerOneThatItsNodesHaveMissed) {
-  EXPECT_THAT(CheckFolders({kFirst}, {}, kSecond.epoch), HasSubstr("only this node's version"));
-  EXPECT_THAT(CheckFolders({kFirst, kThird}, {}, kSecond.epoch), HasSubstr("only one version"));
-  EXPECT_EQ(CheckFolders({kThird}, {}, kSecond.epoch), "OK");
-  EXPECT_EQ(CheckFolders({kFirst, kThird}, {kFirst}, kSecond.epoch), "OK");
-  EXPECT_EQ(CheckFolders({}, {}, kSecond.epoch), "OK");
+TEST_F(LineageTest, UsedFoldersThatLackARecoveryJoinOnlyIfItNamesThem) {
+  for (const Participant& other : {Participant{"n", kPairId}, Participant{"m", kPairId + 1}}) {
+    Store(After({}, kFirst, {other}));
+    EXPECT_THAT(Join(Lineage()), HasSubstr("retired"));
+    EXPECT_TRUE(State().members.empty());
+  }
+  EXPECT_EQ(Join(std::nullopt), "OK");
+  EXPECT_EQ(Join(Stored()), "OK");
+  const Lineage first = Stored();
+  Store(After(first, kSecond, {{"n", 1}}));
+  EXPECT_THAT(Join(first), HasSubstr("retired"));
+  Store(After(first, kSecond, {{"m", kPairId}}));
+  EXPECT_EQ(Join(first), "OK");
 }
 
-TEST_F(LineageTest, APromiseToARecordedRecoveryMakesNoRival) {
-  // A node that follows the first of a merge, and one that could not reach etcd.
-  EXPECT_EQ(CheckFolders({kFirst, kSecond}, {kSecond}, kSecond.epoch + 5), "OK");
-  EXPECT_EQ(CheckFolders({kFirst, kSecond, kThird}, {}, kSecond.epoch + 5), "OK");
+TEST_F(LineageTest, ARunningNodeThatARecoveryDoesNotNameStops) {
+  for (const Role role : {Role::kMemory, Role::kCompute}) {
+    Store({});
+    Latch stopped;
+    Membership::Options options = Node(std::nullopt);
+    options.member.role = role;
+    options.member.name = NameOf(role);
+    options.on_retired = [&] { stopped.Open(); };
+    const auto node = Membership::Join(options).value();
+    Store(After({}, kFirst, {{options.member.name, 1}}));
+    EXPECT_TRUE(stopped.WaitFor(60s));
+    // Or it would pass for a survivor.
+    EXPECT_EQ(options.etcd_endpoints.lineage->get(), Lineage());
+  }
 }
 
-TEST_F(LineageTest, TheRefusalWarnsThatARecoveryWithoutARecordKeepsNobodyOut) {
-  const std::string refusal = CheckFolders({kFirst}, {}, kSecond.epoch);
-  EXPECT_THAT(refusal, HasSubstr("start no memory node but the refused ones"));
-  EXPECT_THAT(refusal, HasSubstr("in the data folder of each refused node"));
-}
-
-TEST_F(LineageTest, TheWordToMergeHoldsOnlyForTheStart) {
-  Store({kFirst});
-  Latch stopped;
-  Membership::Options options = Node({kSecond});
-  options.may_merge = true;
-  options.on_replaced = [&] { stopped.Open(); };
-  const auto node = Membership::Join(options);
-  EXPECT_EQ(Stored(), (Lineage{kFirst, kSecond}));
-  Store({kThird});
-  EXPECT_TRUE(stopped.WaitFor(60s));
-  EXPECT_EQ(Stored(), Lineage{kThird});
-}
-
-// Given-up nodes do not wait either, and would serve meanwhile.
-TEST_F(LineageTest, ANodeThatStartsBringsItsRecoveryToAnEmptyEtcdAtOnce) {
-  Membership::Options options = Node({kFirst});
-  options.founding_pause = 30s;
-  const Instant began = Now();
-  ASSERT_TRUE(Membership::Join(options).ok());
-  EXPECT_LT(Now() - began, options.founding_pause);
-  EXPECT_EQ(Stored(), Lineage{kFirst});
+TEST_F(LineageTest, ARunningNodeIgnoresARivalsEtcdAndFillsItOnceItIsEmpty) {
+  const Lineage own = After({}, kFirst, {{"m", kPairId}});
+  const Lineage rival = After({}, kSecond, {{"n", 1}});
+  Store(own);
+  std::atomic<bool> stopped = false;
+  Membership::Options options = Node(own);
+  options.on_replaced = options.on_retired = [&] { stopped = true; };
+  const auto node = Membership::Join(options).value();
+  Store(rival);
+  ASSERT_TRUE(Eventually([&] { return node->revision() == 0; }));
+  EXPECT_EQ(Stored(), rival);
+  server.RestartEmpty();
+  ASSERT_TRUE(Eventually([&] { return State().members.contains("m"); }));
+  EXPECT_EQ(Stored(), own);
+  EXPECT_FALSE(stopped);
 }
 
 TEST_F(LineageTest, ARunningNodeSavesANewRecoveryAndPutsItBackIntoEtcd) {
+  const Lineage next = After({}, kFirst, {{"m", kPairId}});
+  Store({});
   Latch saved;
-  const auto node = Membership::Join(Node({})).value();
-  node->lineage_keeper().SaveBy([&](const Lineage& lineage) {
-    EXPECT_EQ(lineage, Lineage{kFirst});
+  const auto node = Membership::Join(Node(Lineage())).value();
+  const auto save = [&](const Lineage& lineage) {
+    EXPECT_EQ(lineage, next);
     saved.Open();
     return absl::OkStatus();
-  });
-  Store({kFirst});
+  };
+  ASSERT_TRUE(node->lineage_keeper().SaveBy(save, {}).ok());
+  Store(next);
   ASSERT_TRUE(saved.WaitFor(60s));
-  Store({});
-  for (const Instant end = Now() + 60s; Stored().empty(); std::this_thread::sleep_for(10ms)) {
-    ASSERT_LT(Now(), end);
+  // The second is what a command of 0.4.1 leaves of the record.
+  for (const Lineage& less : {Lineage(), Lineage{next.recoveries}}) {
+    Store(less);
+    ASSERT_TRUE(Eventually([&] { return Stored() == next; }));
+    EXPECT_EQ(State().record->level, kSurvivorsLevel);
   }
-  EXPECT_EQ(ReadState(etcd).value().record.value().level, kLineageLevel);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "control/membership/membership.h"
 
+#include <absl/strings/str_join.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -7,8 +8,10 @@
 
 #include "common/base/check.h"
 #include "common/base/clock.h"
+#include "common/base/keys.h"
 #include "common/base/units.h"
 #include "control/etcd/registry.h"
+#include "control/membership/init.h"
 
 namespace weir::control {
 namespace {
@@ -25,11 +28,7 @@ constexpr Duration kHurriedPause = 100ms;
 // renewals. A compute node's lease is longer by the time that they take.
 constexpr int kCallsPerRenewalMax = 6;
 constexpr Duration kStretchedLeaseTime = 1min;
-
-constexpr const char* kFoundedByMistake =
-    ", which is not formed yet. If new nodes founded that after etcd lost its data, stop them, "
-    "empty "
-    "their folders and etcd, and start the old nodes first";
+constexpr Duration kWaitingNotePause = 1s;
 
 // Above the last, and by the clock if that is higher, so that the order outlasts a wiped etcd.
 uint64_t NextStart(uint64_t last) {
@@ -64,8 +63,15 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
   };
   uint64_t progress = 0;
   absl::Status status = attempt();
-  for (bool told = false; absl::IsUnavailable(status) && Now() < deadline; told = true) {
-    if (!told) {
+  const auto may_try_again = [&] {
+    return absl::IsNotFound(status) || (absl::IsUnavailable(status) && Now() < deadline);
+  };
+  for (bool told = false; may_try_again();) {
+    if (absl::IsNotFound(status)) {
+      // The next attempt meets whatever etcd has against it.
+      membership->AwaitInit(std::string(status.message())).IgnoreError();
+      deadline = Now() + membership->options_.patience;
+    } else if (!std::exchange(told, true)) {
       spdlog::warn("{}; trying for {}{}", std::string(status.message()),
                    FormatDuration(membership->options_.patience),
                    TroubleOf(status) == EtcdTrouble::kFull ? ", and while etcd gets emptier" : "");
@@ -78,16 +84,17 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
     status = attempt();
   }
   WEIR_TRY(status);
-  membership->joined_id_ = membership->options_.cluster_id;
-  membership->options_.may_merge = false;
-  membership->lineage_keeper_.Start(membership->options_.on_replaced);
+  membership->RestoreLevel().IgnoreError();  // Each renewal tries again.
+  const Options& joined = membership->options_;
+  membership->lineage_keeper_.emplace(joined.etcd_endpoints, membership->participant(),
+                                      joined.member.role, joined.on_retired);
   membership->thread_ = std::thread(&Membership::Run, membership.get());
   return membership;
 }
 
 Membership::~Membership() {
   stop_.Open();
-  lineage_keeper_.Stop();
+  if (lineage_keeper_) lineage_keeper_->Stop();
   if (thread_.joinable()) thread_.join();
   if (lease_ != 0) Leave().IgnoreError();
 }
@@ -104,106 +111,78 @@ absl::Status Membership::Leave() {
   return etcd_.RevokeLease(lease_);
 }
 
+Participant Membership::participant() const {
+  const Member& self = options_.member;
+  return {self.name, self.role == Role::kMemory ? options_.pair_id : self.start};
+}
+
 absl::Status Membership::Register() {
-  if (lease_ == 0 && options_.holds_ranges) WEIR_TRY(DisplaceClusterWithoutRange());
-  WEIR_TRY(Enrol());
-  if (options_.member.role == Role::kMemory) {
-    if (options_.cluster_id.empty()) WEIR_TRY(FoundUnlessAnotherDoes());
-    WEIR_TRY(CheckAddress());
-  }
+  if (lease_ != 0) WEIR_TRY(Refill());
   WEIR_TRY(ClaimName());
   return options_.member.role == Role::kCompute ? Campaign() : absl::OkStatus();
 }
 
-absl::Status Membership::Enrol() {
-  const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
-  WEIR_TRY(record.status());
-  options_.cluster_id = record->id;
-  level_ = record->level;
-  lineage_keeper_.Learn(*record);
-  if (lease_ == 0) record_was_lost_ = record->formed && !record->first_range;
-  const bool differs = record->ack_disk != options_.ack_disk;
-  if (!std::exchange(ack_differs_, differs) && differs) {
-    spdlog::warn("the cluster now runs with --ack {}; give this node that before it starts again",
-                 AckName(record->ack_disk));
-  }
-  return absl::OkStatus();
-}
-
-absl::Status Membership::FoundUnlessAnotherDoes() {
-  spdlog::info("etcd holds no cluster; founding one in {} unless a node of an earlier one calls",
-               FormatDuration(options_.founding_pause));
-  for (const Instant end = Now() + options_.founding_pause; options_.cluster_id.empty();) {
-    if (Now() < end) {
-      SleepOpenToSignals();
-    } else {
-      WEIR_TRY(FoundCluster(etcd_, options_.ack_disk, options_.founding_level));
+absl::Status Membership::Refill() {
+  const auto refill = [this](std::optional<ClusterRecord>& record) {
+    if (!record && ack_differs_) {
+      return absl::UnavailableError("etcd is empty, and this node's --ack is not the cluster's");
     }
-    WEIR_TRY(Enrol());
-  }
-  return absl::OkStatus();
-}
-
-// In one transaction, or that cluster's nodes would find etcd empty and put it back as formed.
-absl::Status Membership::DisplaceClusterWithoutRange() {
-  // A client stays with the first cluster that it finds.
-  EtcdEndpoints endpoints = options_.etcd_endpoints;
-  endpoints.cluster = std::make_shared<io::ClusterId>();
-  Etcd etcd(endpoints);
-  const auto stored = etcd.Get(kClusterKey);
-  WEIR_TRY(stored.status());
-  ClusterState state;
-  WEIR_TRY(state.Apply(kClusterKey, stored->value, 0));
-  const std::optional<ClusterRecord>& other = state.record;
-  if (!other || other->id.empty() || other->id == options_.cluster_id || other->formed ||
-      other->first_range) {
+    if (!record) record = ClusterRecord{.ack_disk = options_.ack_disk};
+    if (record->id.empty()) {
+      record->id = options_.cluster_id;
+      record->formed = true;  // It may hold data, so no first range must be made again.
+    }
+    WEIR_TRY(Admit(record));
+    record->Extend(etcd_.known_lineage().get());
+    record->level = std::max(record->level, options_.stored_level());
     return absl::OkStatus();
-  }
-  std::optional<ClusterRecord> own;
-  WEIR_TRY(Admit(own));
-  const auto listing = etcd.List(kKeyPrefix);
-  WEIR_TRY(listing.status());
-  if (listing->entries.size() > Etcd::kChangeCountMax) return absl::OkStatus();
-  std::vector<Etcd::Entry> changes = {{kClusterKey, ToValue(*own)}};
-  for (const Etcd::Entry& entry : listing->entries) {
-    if (entry.key != kClusterKey) changes.push_back({entry.key});
-  }
-  const auto replaced = etcd.Commit({&*stored, 1}, changes);
-  if (replaced.value_or(false)) {
-    spdlog::warn(
-        "etcd held cluster {}, which had no data yet, and now holds this node's. Start that "
-        "cluster's nodes again, its memory nodes on empty folders",
-        Printable(other->id));
-  }
-  return replaced.status();
+  };
+  return ChangeRecord(etcd_, refill).status();
 }
 
-absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
+// NotFound if the node has to wait.
+absl::Status Membership::Admit(const std::optional<ClusterRecord>& record) const {
+  if (!record || record->id.empty()) return absl::NotFoundError("etcd holds no cluster");
+  const bool runs = lease_ != 0;
   const std::string& own_id = options_.cluster_id;
-  if (!record && ack_differs_) {
-    return absl::UnavailableError("etcd is empty, and this node's --ack is not the cluster's");
+  if (!own_id.empty() && record->id != own_id) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the folder that --data-dir names belongs to another cluster: it is of cluster {}, but "
+        "etcd holds {}. If that was founded by mistake, stop its nodes, empty etcd, and run `weir "
+        "init --from` with this folder",
+        Printable(own_id), Printable(record->id)));
   }
-  if (!record) record = ClusterRecord{.ack_disk = options_.ack_disk};
   // Owners heed the memory nodes' --ack. One that is kept out would serve on, but unseen.
-  const bool left_running = options_.member.role == Role::kCompute && lease_ != 0;
-  if (record->ack_disk != options_.ack_disk && !left_running) {
+  if (record->ack_disk != options_.ack_disk && !(runs && options_.member.role == Role::kCompute)) {
     return absl::FailedPreconditionError(
         fmt::format("the cluster runs with --ack {}, but this node was given --ack {}",
                     AckName(record->ack_disk), AckName(options_.ack_disk)));
   }
-  if (record->id.empty() && !own_id.empty()) {
-    // etcd has lost a cluster that may hold data, which must not be founded a second time.
-    record->id = own_id;
-    record->formed = true;
-  } else if (!own_id.empty() && record->id != own_id) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the folder that --data-dir names belongs to another cluster: it is of cluster "
-        "{}, but etcd holds {}{}",
-        Printable(own_id), Printable(record->id), record->formed ? "" : kFoundedByMistake));
+  const Lineage own =
+      runs ? etcd_.known_lineage().get() : options_.lineage.value_or(record->lineage);
+  WEIR_TRY(CheckHistory(record->lineage, own, participant(), options_.member.role));
+  if (!runs && !record->lineage.Includes(own))
+    return absl::NotFoundError("etcd has lost a recovery that this node has been through");
+  return CheckLevel(std::max(record->level, options_.stored_level()));
+}
+
+absl::Status Membership::AwaitInit(std::string_view cause) {
+  if (noted_waiting_at_ && Now() < *noted_waiting_at_ + kWaitingNotePause) return absl::OkStatus();
+  const bool is_used = !options_.cluster_id.empty();
+  if (!std::exchange(noted_waiting_at_, Now())) {
+    const std::string command = fmt::format("weir init --etcd-endpoints {}{}",
+                                            ShellWord(absl::StrJoin(etcd_.endpoints(), ",")),
+                                            options_.ack_disk ? "" : " --ack memory");
+    spdlog::warn("{}, so this node waits. {}{}: {}{}", cause,
+                 is_used ? "If no other node runs, run"
+                         : "If etcd has lost one, start a memory node that has its data. To found "
+                           "a new one, run",
+                 options_.etcd_endpoints.tls ? ", with this node's files for etcd" : "", command,
+                 is_used ? " --from " + ShellWord(options_.data_dir) : "");
   }
-  WEIR_TRY(lineage_keeper_.AddTo(*record, options_.may_merge));
-  record->level = std::max(record->level, options_.stored_level());
-  return CheckLevel(record->level);
+  if (!is_used) return absl::OkStatus();
+  return NoteWaiting(etcd_, options_.member.name,
+                     {.id = options_.cluster_id, .lineage = options_.lineage.value_or(Lineage())});
 }
 
 absl::Status Membership::CheckLevel(uint32_t level) const {
@@ -268,8 +247,11 @@ absl::Status Membership::ClaimName() {
     seen.push_back(*entry);
   }
   ApplyAll(seen, state);
-  // So either `weir upgrade finish` sees this node's release, or this node sees the new level.
-  if (state.record) WEIR_TRY(CheckLevel(state.record->level));
+  WEIR_TRY(state.Apply(kClusterKey, seen.front().value, 0));
+  // The claim holds only under this record. So either a recovery or `weir upgrade finish` sees this
+  // node, or this node sees what they have written.
+  WEIR_TRY(Admit(state.record));
+  if (self.role == Role::kMemory) WEIR_TRY(CheckAddress());
   const int64_t old_lease = seen.back().lease;
   const auto it = state.members.find(self.name);
   if (lease_ == 0) self.start = NextStart(it == state.members.end() ? 0 : it->second.start);
@@ -318,10 +300,26 @@ absl::Status Membership::ClaimName() {
     if (record.ok() && record->revision != seen.front().revision) return ClaimName();
     return absl::UnavailableError("another node is registering as " + self.name);
   }
+  Learn(*state.record);
   lease_ = *lease;
   lease_term_ = term;
   if (old_lease != 0) etcd_.RevokeLease(old_lease).IgnoreError();
   return absl::OkStatus();
+}
+
+void Membership::Learn(const ClusterRecord& record) {
+  if (lease_ == 0) {
+    options_.cluster_id = record.id;
+    record_was_lost_ = record.formed && !record.first_range;
+    if (options_.lineage) etcd_.known_lineage().Learn(*options_.lineage);
+  }
+  level_ = std::max(record.level, options_.stored_level());
+  etcd_.known_lineage().Learn(record.lineage);
+  const bool differs = record.ack_disk != options_.ack_disk;
+  if (!std::exchange(ack_differs_, differs) && differs) {
+    spdlog::warn("the cluster now runs with --ack {}; give this node that before it starts again",
+                 AckName(record.ack_disk));
+  }
 }
 
 absl::Status Membership::Vacate() {
@@ -354,15 +352,12 @@ absl::Status Membership::Renew(Duration timeout) {
   } else if (resigning_.exchange(false)) {
     WEIR_TRY(Vacate());
   } else if (Now() >= abstains_until_ && renewal->revision != campaigned_at_revision_) {
-    const bool is_compute = options_.member.role == Role::kCompute;
-    // It may have joined before any memory node.
-    if (is_compute && options_.cluster_id.empty()) WEIR_TRY(Enrol());
     // The lease outlasts the keys if etcd was emptied by deleting them.
     const auto live = etcd_.Get(LiveKey(options_.member.name));
     WEIR_TRY(live.status());
     if (!live->value) {
       WEIR_TRY(Register());
-    } else if (is_compute) {
+    } else if (options_.member.role == Role::kCompute) {
       WEIR_TRY(Campaign());
     }
     campaigned_at_revision_ = renewal->revision;

@@ -20,8 +20,8 @@ inline constexpr int kRenewalsPerLease = 3;
 //
 // A node that finds a later process under its name gives the name up for good.
 //
-// A cluster that has no range yet may have been founded beside a wiped etcd. So it gives way to a
-// node that starts with another cluster's ranges.
+// A node that starts never writes the cluster's record. It waits for `weir init`, or for a running
+// node to put back what etcd has lost.
 //
 // A compute node's drain ends when it leaves or joins, and so never with a lease that is lost.
 class Membership {
@@ -33,35 +33,32 @@ class Membership {
     bool ack_disk = true;
     // The cluster whose data the node holds; empty if it holds none.
     std::string cluster_id;
-    bool holds_ranges = false;  // As it starts.
+    // Of a memory node: its --data-dir, for messages, and the id of its folders.
+    std::string data_dir;
+    uint64_t pair_id = 0;
+    // That of its data. Nothing if it has none, and so takes the cluster's.
+    std::optional<Lineage> lineage;
     // How long to keep trying while etcd is out of reach, or full and getting no emptier.
     Duration patience = 10s;
-    // How long etcd must hold no cluster before a memory node founds one. It may have lost a
-    // cluster whose nodes still run, and they call within this time.
-    Duration founding_pause = 6s;
-    uint32_t founding_level = kFirstLevel;
     // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
     std::function<uint32_t()> stored_level = [] { return kFirstLevel; };
-    // That of the node's data, and whether it may be merged with a rival's as the node joins.
-    Lineage lineage;
-    bool may_merge = false;
-    // Must make the process stop, as a later process has its name, or a rival history its etcd. It
-    // runs on any thread.
+    // These must make the process stop, as a later process has its name, or as it has missed a
+    // recovery. They run on any thread.
     std::function<void()> on_replaced = [] {};
+    std::function<void()> on_retired = [] {};
   };
 
-  // Blocks. The first node to join creates the cluster's record.
+  // Blocks, without a limit while etcd answers and lacks the cluster.
   static absl::StatusOr<std::unique_ptr<Membership>> Join(Options options);
   // Gives up the lease, and with it the planner's office.
   ~Membership();
 
-  // As of joining. Never empty for a memory node.
-  const std::string& cluster_id() const { return joined_id_; }
+  const std::string& cluster_id() const { return options_.cluster_id; }
   // As of joining: whether etcd has ever lost the cluster's record, and with it the --ack.
   bool record_was_lost() const { return record_was_lost_; }
   // The cluster's, as of the last registration. Thread-safe.
   uint32_t level() const { return level_; }
-  LineageKeeper& lineage_keeper() { return lineage_keeper_; }
+  LineageKeeper& lineage_keeper() { return *lineage_keeper_; }
   // See Member::start.
   uint64_t start() const { return options_.member.start; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
@@ -76,15 +73,16 @@ class Membership {
   explicit Membership(Options options);
 
   absl::Status Register();
-  absl::Status Enrol();
-  absl::Status FoundUnlessAnotherDoes();
-  absl::Status DisplaceClusterWithoutRange();
-  absl::Status Admit(std::optional<ClusterRecord>& record) const;
+  absl::Status Refill();
+  absl::Status Admit(const std::optional<ClusterRecord>& record) const;
+  absl::Status AwaitInit(std::string_view cause);
+  Participant participant() const;
   absl::Status CheckLevel(uint32_t level) const;
   absl::Status RestoreLevel();
   absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::StatusOr<int64_t> GrantLease();
+  void Learn(const ClusterRecord& record);
   absl::Status Campaign();
   absl::Status Vacate();
   absl::Status Renew(Duration timeout);
@@ -92,12 +90,12 @@ class Membership {
   void Run();
 
   Options options_;
-  std::string joined_id_;
   Etcd etcd_;
-  LineageKeeper lineage_keeper_{options_.etcd_endpoints, options_.member.name, options_.lineage};
+  std::optional<LineageKeeper> lineage_keeper_;
   std::optional<EtcdMaintenance> maintenance_;
   bool record_was_lost_ = false;
   bool replaced_ = false;
+  std::optional<Instant> noted_waiting_at_;
   bool ack_differs_ = false;  // From the cluster's, which has changed while this node ran.
   int64_t lease_ = 0;
   // Set if the lease is longer than usual, as etcd was slow: when to see whether it still is.

@@ -7,6 +7,7 @@
 #include "control/etcd/mirror.h"
 #include "control/etcd/registry.h"
 #include "control/etcd/test_gateway.h"
+#include "control/membership/init.h"
 
 namespace weir::control {
 namespace {
@@ -17,8 +18,18 @@ struct MembershipTest : testing::Test {
   Membership::Options Node(const std::string& name) const {
     const Role role = name.starts_with('c') ? Role::kCompute : Role::kMemory;
     return {.etcd_endpoints = server.endpoints(),
-            .member = {name, role, name + ":1", "", name + ":2", 4, "zone"},
-            .founding_pause = 0s};
+            .member = {.name = name,
+                       .role = role,
+                       .address = name + ":1",
+                       .metrics = name + ":2",
+                       .lanes = 4,
+                       .zone = "zone",
+                       .known_level = kKnownLevel}};
+  }
+  void SetUp() override { Found(); }
+  void Found() {
+    Etcd own(server.endpoints());
+    ASSERT_TRUE(InitCluster(own, {.pause = 0s}).ok());
   }
   static std::string Refusal(const Membership::Options& options) {
     return Membership::Join(options).status().ToString();
@@ -123,7 +134,7 @@ TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
 
 TEST_F(MembershipTest, AComputeNodeThatRunsThroughAChangeOfAckIsListedAndDoesNotUndoIt) {
   const auto compute = *Membership::Join(Node("c0"));
-  const ClusterRecord changed{.id = "ours", .ack_disk = false, .formed = true};
+  const ClusterRecord changed{.id = compute->cluster_id(), .ack_disk = false, .formed = true};
   const Etcd::Entry emptied[] = {
       {kClusterKey, ToValue(changed)}, {MemberKey("c0")}, {LiveKey("c0")}, {kPlannerKey}};
   ASSERT_TRUE(*etcd.Commit({}, emptied));
@@ -131,47 +142,14 @@ TEST_F(MembershipTest, AComputeNodeThatRunsThroughAChangeOfAckIsListedAndDoesNot
 
   server.RestartEmpty();
   std::this_thread::sleep_for(2 * LeaseTime(Role::kCompute) / kRenewalsPerLease);
-  auto options = Node("m0");
-  options.ack_disk = false;
-  options.cluster_id = changed.id;
-  ASSERT_TRUE(Membership::Join(options).ok());
+  ASSERT_TRUE(InitCluster(etcd, {.ack_disk = false, .folders = {changed}, .pause = 0s}).ok());
   EXPECT_TRUE(Eventually([&] { return State().members.contains("c0"); }));
 }
 
 TEST_F(MembershipTest, ANewNodeLeavesAWipedEtcdToTheRunningOnes) {
   const auto running = *Membership::Join(Node("m0"));
   server.RestartEmpty();
-  auto options = Node("m1");
-  options.founding_pause = 1min;
-  EXPECT_EQ(Membership::Join(options).value()->cluster_id(), running->cluster_id());
-}
-
-TEST_F(MembershipTest, AClusterWithoutARangeGivesWayToANodeThatHoldsOne) {
-  const auto founder = *Membership::Join(Node("m1"));
-  const auto compute = *Membership::Join(Node("c0"));
-  auto options = Node("m0");
-  options.cluster_id = "old";
-  options.holds_ranges = true;
-  ASSERT_TRUE(Membership::Join(options).ok());
-  EXPECT_TRUE(State().record->formed);
-  ASSERT_TRUE(Eventually([&] { return founder->revision() == 0 && compute->revision() == 0; }));
-  EXPECT_EQ(State().record->id, "old");
-  EXPECT_EQ(State().members.size(), 1);
-
-  options = Node("m2");
-  options.cluster_id = "third";
-  options.holds_ranges = true;
-  EXPECT_THAT(Refusal(options), HasSubstr("another cluster"));
-}
-
-TEST_F(MembershipTest, AClusterThatHasChosenItsFirstRangeDoesNotGiveWay) {
-  const Descriptor first{.id = 1, .replicas = {"m1", "m2", "m3"}};
-  const Etcd::Entry record{kClusterKey, ToValue(ClusterRecord{.id = "new", .first_range = first})};
-  ASSERT_TRUE(*etcd.Commit({}, {&record, 1}));
-  auto options = Node("m0");
-  options.cluster_id = "old";
-  options.holds_ranges = true;
-  EXPECT_THAT(Refusal(options), HasSubstr("another cluster"));
+  EXPECT_EQ(Membership::Join(Node("m1")).value()->cluster_id(), running->cluster_id());
 }
 
 TEST_F(MembershipTest, AReplacedNodeDoesNotTakeItsNameBack) {
@@ -238,6 +216,7 @@ TEST_F(MembershipTest, TheMirrorFollowsItsOwnClusterThroughRestarts) {
   ASSERT_TRUE(Eventually([&] { return mirror.state()->members.contains("m1"); }));
 
   server.RestartEmpty();
+  Found();
   ASSERT_TRUE(Membership::Join(Node("m-foreign")).ok());
   std::this_thread::sleep_for(1s);
   EXPECT_EQ(mirror.state()->members.size(), 2);

@@ -53,10 +53,10 @@ absl::Status RecordInLineage(Console& console, std::span<const Reopening> plan) 
   const RecoveryId recovery{plan.front().take->epoch,
                             static_cast<uint32_t>(console.loop().Random())};
   const auto add = [&](std::optional<ClusterRecord>& record) {
-    if (!record || record->lineage.contains(recovery)) return absl::OkStatus();
+    if (!record || record->lineage.recoveries.contains(recovery)) return absl::OkStatus();
     // A node has just brought back a recovery that the plan may not leap above.
     if (record->lineage != seen.lineage) return absl::CancelledError();
-    record->lineage.insert(recovery);
+    record->lineage.recoveries.insert(recovery);
     return absl::OkStatus();
   };
   WEIR_TRY(ChangeRecord(console.etcd(), add).status());

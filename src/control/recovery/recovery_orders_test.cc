@@ -39,7 +39,7 @@ TEST_F(RecoveryOrdersTest, AnUnfinishedOneClosesItsRangeAndIsLeaptOver) {
 
 TEST_F(RecoveryOrdersTest, APlanLeapsAboveTheLineage) {
   Note({}, RecoveryOrderValue(kEpochLeap));
-  state.record = {.lineage = {{7 * kEpochLeap}}};
+  state.record = {.lineage = {{{7 * kEpochLeap}}}};
   EXPECT_EQ(Plan().at(0).take.value().epoch, 8 * kEpochLeap);
 }
 

@@ -40,8 +40,7 @@ Epoch LeapingEpoch(const ClusterState& state, const Survey& survey,
   for (const RangeView& view : cluster_view.ranges) highest = std::max(highest, view.route.epoch);
   for (const auto& [bounds, epoch] : state.recovery_orders.epochs())
     highest = std::max(highest, epoch);
-  if (state.record && !state.record->lineage.empty())
-    highest = std::max(highest, state.record->lineage.rbegin()->epoch);
+  if (state.record) highest = std::max(highest, state.record->lineage.latest().epoch);
   // The cluster view leaves out obsolete ranges, whose copies would make the recovery order expire.
   for (const auto& [node, inventory] : survey.inventories) {
     if (!inventory.reply) continue;

@@ -13,7 +13,6 @@
 #include "memory/node/migration.h"
 #include "memory/node/reserve.h"
 #include "memory/node/stored_lineage.h"
-#include "memory/store/file/folder.h"
 
 namespace weir::node {
 namespace {
@@ -85,9 +84,8 @@ absl::Status Folders::AddRoot(const std::string& path) {
   if (!IsUnreadable(block.status())) WEIR_TRY(block.status());
   auto names = (*disk)->List();
   WEIR_TRY(names.status());
-  std::erase_if(*names, [](const auto& name) {
-    return name != kReplacedFile && name != kMatchFile && name != control::kMergeFile;
-  });
+  std::erase_if(*names,
+                [](const auto& name) { return name != kReplacedFile && name != kMatchFile; });
   roots_.push_back({path, *std::move(disk), block.ok() ? block->version : uint8_t{0}, *names});
   return absl::OkStatus();
 }
@@ -111,8 +109,6 @@ absl::Status Folders::Inspect(const Root& root, const char* name, OpenHalf& half
   found.used = std::ranges::any_of(*names, [](const std::string& file) {
     return std::ranges::count(kSuperblockFiles, file) == 0 && !IsOldLabel(file);
   });
-  half.has_checkpoints = std::ranges::any_of(
-      *names, [](const std::string& file) { return file.starts_with(store::kCheckpointPrefix); });
   found.may_be_from_0_1_0 = root.version != 0;
   found.has_superblock = block.ok() && block->version == Superblock::kVersion;
   if (absl::IsDataLoss(block.status())) {
@@ -233,13 +229,9 @@ absl::Status Folders::RaiseLevel(uint32_t level) {
   return absl::OkStatus();
 }
 
-bool Folders::may_merge() const {
-  return std::ranges::count(roots_.front().notes, control::kMergeFile) > 0;
-}
-
 absl::Status Folders::SaveLineage(const control::Lineage& lineage) {
   WEIR_TRY(CheckPresent());
-  WEIR_TRY(RaiseLevel(control::kLineageLevel));
+  WEIR_TRY(RaiseLevel(LevelOf(lineage)));
   return StoreLineage(*files_.disk, lineage);
 }
 

@@ -32,8 +32,8 @@ class Folders {
 
   // As Open() found them.
   const control::Lineage& lineage() const { return lineage_; }
-  bool may_merge() const;
-  bool holds_ranges() const { return files_.has_checkpoints; }
+  // Whether they may hold copies. Those cannot do without `files/`, where the lineage is too.
+  bool used() const { return files_.found.used; }
   // After Adopt(), and from one thread at a time.
   absl::Status SaveLineage(const control::Lineage& lineage);
 
@@ -66,7 +66,6 @@ class Folders {
     Half found;
     std::unique_ptr<io::Disk> disk;  // Null while the folder does not exist.
     Superblock saved;                // Since Adopt().
-    bool has_checkpoints = false;
   };
 
   struct Shared {

@@ -405,7 +405,7 @@ TEST_F(MigrationTest, ContentsThatDoNotFitNeedTheOperatorsWord) {
 
 TEST_F(FoldersTest, TheLineageOutlastsDamageToOneCopyAndIsNotGuessed) {
   Use("data", "");
-  const control::Lineage lineage = {{5, 1}, {6, 2}};
+  const control::Lineage lineage = {{{5, 1}, {6, 2}}};
   ASSERT_TRUE(Adopted("data", "").value().SaveLineage(lineage).ok());
   EXPECT_EQ(io::LoadSmallFile(**io::OpenPosixDisk(Path("data/files")), "node-lineage").value(),
             "\1\2\5\1\6\2");

@@ -137,9 +137,9 @@ class MemoryNode final : public Node {
     WEIR_TRY(folders.status());
     folders_ = *std::move(folders);
     application.cluster_id = folders_.cluster_id();
-    application.holds_ranges = folders_.holds_ranges();
-    application.lineage = folders_.lineage();
-    application.may_merge = folders_.may_merge();
+    application.data_dir = options_.data_dir;
+    application.pair_id = folders_.pair_id();
+    if (folders_.used()) application.lineage = folders_.lineage();
     application.stored_level = [this] { return folders_.level(); };
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
@@ -204,7 +204,6 @@ class MemoryNode final : public Node {
     service_ = *std::move(service);
     // Failing that, the first owner that needs it asks again.
     folders_.RaiseLevel(membership_->level()).IgnoreError();
-    membership_->lineage_keeper().SaveBy(std::bind_front(&Folders::SaveLineage, &folders_));
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); },
                      [this](uint64_t end) { service_->NoteMark(end).IgnoreError(); });
@@ -217,10 +216,11 @@ class MemoryNode final : public Node {
   }
 
   absl::Status Approve(const replica::Findings& findings) {
-    const control::LineageKeeper& keeper = membership_->lineage_keeper();
-    if (!folders_.may_merge())
-      WEIR_TRY(keeper.CheckFolders(folders_.lineage(), findings.highest_promise));
-    return folders_.Adopt(findings);
+    WEIR_TRY(folders_.Adopt(findings));
+    const absl::Status saved = membership_->lineage_keeper().SaveBy(
+        std::bind_front(&Folders::SaveLineage, &folders_), folders_.lineage());
+    // No recovery names new folders, so they must have its record before they have anything else.
+    return folders_.used() ? absl::OkStatus() : saved;
   }
 
   std::vector<RangeId> HeldRanges() {

@@ -5,19 +5,15 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/format_version.h"
+#include "common/base/lists.h"
 #include "common/io/disk/twin_file.h"
 
 namespace weir::node {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersionWithoutSurvivors = 1;
+constexpr uint8_t kVersion = 2;
 const io::TwinNames kFiles = {"node-lineage", "node-lineage-copy"};
-
-struct Stored {
-  uint8_t version = kVersion;
-  std::vector<control::RecoveryId> recoveries;
-  WEIR_FIELDS(version, recoveries)
-};
 
 }  // namespace
 
@@ -27,20 +23,32 @@ absl::StatusOr<control::Lineage> LoadLineage(io::Disk& disk, const std::string& 
   const std::string path = fmt::format("{}/{}", folder, kFiles[0]);
   if (absl::IsDataLoss(file.status())) {
     return absl::DataLossError(fmt::format(
-        "{} and its copy are damaged, so this node may hold a rival history. Start it on empty "
-        "folders. Or, if no recovery has run without it since etcd lost data, delete those files",
+        "{} and its copy are damaged, so this node may hold a rival history. Put them back from "
+        "a node that took part in the same recoveries, or start it on empty folders",
         path));
   }
   WEIR_TRY(file.status());
-  WEIR_TRY(CheckLeadingVersion(path, file->contents, kVersion));
-  Stored stored;
-  if (!Decode(file->contents, stored)) return absl::FailedPreconditionError(path + " is malformed");
-  return control::Lineage(stored.recoveries.begin(), stored.recoveries.end());
+  Reader reader(file->contents);
+  uint8_t version = 0;
+  std::vector<control::RecoveryId> recoveries;
+  control::Lineage lineage;
+  bool whole = reader(version, recoveries);
+  if (version != kVersionWithoutSurvivors) {
+    WEIR_TRY(CheckLeadingVersion(path, file->contents, kVersion));
+    whole = whole && reader(lineage.named, lineage.survivors) && Has(recoveries, lineage.named);
+  }
+  if (!whole || !reader.done()) return absl::FailedPreconditionError(path + " is malformed");
+  lineage.recoveries = {recoveries.begin(), recoveries.end()};
+  return lineage;
 }
 
 absl::Status StoreLineage(io::Disk& disk, const control::Lineage& lineage) {
+  const std::vector recoveries(lineage.recoveries.begin(), lineage.recoveries.end());
   return io::SaveTwinFile(disk, kFiles,
-                          Encoded(Stored{.recoveries = {lineage.begin(), lineage.end()}}));
+                          LevelOf(lineage) < control::kSurvivorsLevel
+                              ? Encoded(kVersionWithoutSurvivors) + Encoded(recoveries)
+                              : Encoded(kVersion) + Encoded(recoveries) + Encoded(lineage.named) +
+                                    Encoded(lineage.survivors));
 }
 
 }  // namespace weir::node

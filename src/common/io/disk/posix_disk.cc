@@ -277,4 +277,10 @@ absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder) {
   return disk;
 }
 
+absl::StatusOr<std::unique_ptr<Disk>> PeekAtPosixDisk(const std::string& folder) {
+  auto opened = PosixFile::OpenFolder(folder);
+  WEIR_TRY(opened.status());
+  return std::make_unique<PosixDisk>(folder, *std::move(opened));
+}
+
 }  // namespace weir::io
