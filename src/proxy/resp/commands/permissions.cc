@@ -33,4 +33,12 @@ std::optional<std::string> PermissionError(const Plan& plan) {
   return plan.login ? ErrorOf(Deny(plan.login->user(), plan)) : std::nullopt;
 }
 
+void LogIfRangeDelete(const Call& call) {
+  const Plan& plan = call.request.plan;
+  if (!plan.scan || !plan.writes()) return;
+  const ClientRecord& client = call.session.record;
+  const Bounds& keys = plan.scan->bounds;
+  wire::LogRangeDelete(client.names().user, client.address, keys.start, keys.end);
+}
+
 }  // namespace weir::resp

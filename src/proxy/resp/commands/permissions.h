@@ -9,5 +9,7 @@ bool CheckPermission(const Call& call);
 // The error for a plan that has passed that check, if its user has since lost a right that it
 // needs.
 std::optional<std::string> PermissionError(const Plan& plan);
+// For a call that has been planned and permitted, whoever its user is.
+void LogIfRangeDelete(const Call& call);
 
 }  // namespace weir::resp
