@@ -9,7 +9,7 @@
  * A node may stop cleanly, crash, or lose anything and notice it, at any time and in any number.
  * It may also go back unnoticed to an earlier disk, but not while another copy is lost.
  * With MARKS a record commits on two copies only once etcd has their marks, and any two nodes may
- * go back or be lost. Without it, the checks show what holds when etcd loses all marks.
+ * go back or be lost. Without it, the checks show what holds when etcd's marks unmask no disk.
  *
  * Not modelled: memory versus disk inside a replica, torn verbs, freeing the log,
  * changes of replica set, retries, snapshots, and liveness beyond "a basis exists".
@@ -19,6 +19,9 @@
  * The script defines OWNERS, WRITES (per owner) and RESTARTS (in all, of any kind). CLEAN_STOPS and
  * ROLLBACKS allow those kinds, and MAY_CLOSE leaves out the check that a basis exists.
  * WRITES_BEHIND_START lets an owner log writes before its start record commits, as Weir does.
+ * Three macros make a case smaller. With ONE_WRITER only the first owner writes, and no read is made.
+ * With ONLY_LOSSES each restart is a rollback or a loss, of a node that has had none. With
+ * AROUND_TAKEOVER too, the first comes before the second owner's fences, and the rest once it serves.
  * The including file defines MAXLEN, EPOCH(o), FOUNDERS (whether the log begins with any), and
  * FIRST_EPOCH, whose start record is implied before position 0.
  */
@@ -91,6 +94,7 @@ typedef Owner {
   byte holds[3];        /* length that each replica is believed to hold */
 #ifdef MARKS
   byte marked[3];       /* and to have a mark for */
+  byte unconfirmed;     /* attached in quarantine, and no quorum has confirmed this owner since */
 #endif
   byte joining;         /* attached in quarantine */
   byte to_hold[3];      /* lengths that such a one must hold, and that must commit, before it rejoins */
@@ -284,8 +288,8 @@ inline commit_to(end) {
 #endif
 #ifdef MARKS
 #define MARKED(r, n) (HAS(me.counted, r) && me.marked[r] >= (n))
-#define WITNESSED(n) (me.holds[0] >= (n) && me.holds[1] >= (n) && me.holds[2] >= (n) || \
-                      MARKED(0, n) + MARKED(1, n) + MARKED(2, n) >= MARKS_NEEDED)
+#define ON_THREE(n) (me.unconfirmed == 0 && me.holds[0] >= (n) && me.holds[1] >= (n) && me.holds[2] >= (n))
+#define WITNESSED(n) (ON_THREE(n) || MARKED(0, n) + MARKED(1, n) + MARKED(2, n) >= MARKS_NEEDED)
 #else
 #define WITNESSED(n) true
 #endif
@@ -338,6 +342,14 @@ inline answer_early() {
 #define FIRST_WRITING_PHASE SERVING
 #endif
 
+#ifdef ONE_WRITER
+#define MAY_WRITE (o == 0)
+#define MAY_READ false
+#else
+#define MAY_WRITE true
+#define MAY_READ true
+#endif
+
 proctype Own(byte o) {
 end:
   do
@@ -363,7 +375,7 @@ end:
 
   :: d_step { me.phase == CHECKING && me.unchecked == 0 -> adopt() }
 
-  :: d_step { me.phase >= FIRST_WRITING_PHASE && me.writes < WRITES ->
+  :: d_step { me.phase >= FIRST_WRITING_PHASE && me.writes < WRITES && MAY_WRITE ->
        append(me.log, DATA(o, me.writes));
        me.writes++
      }
@@ -526,9 +538,21 @@ end:
 #ifndef NO_CATCH_UP
           me.to_hold[r] = MAX(me.commit, me.start);
 #endif
+#if defined(MARKS) && !defined(NO_CONFIRM_THIRD)
+          me.unconfirmed = me.unconfirmed | BIT(r);
+#endif
           me.joining = me.joining | BIT(r)
        fi; skip
      }
+
+#ifdef MARKS
+  /* It may have forgotten a promise to a later owner, who has then fenced one of the others too. */
+#define CONFIRMS(r) (HAS(me.counted, r) && HAS(replica[r].handles, o))
+  :: d_step { HAS(me.unconfirmed, r) && CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) >= 2 ->
+       me.unconfirmed = me.unconfirmed & ~BIT(r);
+       advance()
+     }
+#endif
 
   :: d_step { me.phase == SERVING && WORKS && HAS(me.aligned & me.joining, r) &&
               me.holds[r] >= me.to_hold[r] && me.commit >= me.to_commit[r] ->
@@ -539,20 +563,30 @@ end:
        advance()
      }
 
-  :: d_step { me.phase == SERVING && MAY_CONFIRM && WORKS && HAS(me.counted, r) ->
+  :: d_step { me.phase == SERVING && MAY_READ && MAY_CONFIRM && WORKS && HAS(me.counted, r) ->
        me.read_confirmed = me.read_confirmed | BIT(r);
        assert(!READ_IS_STALE || no_stale_read)
      }
 
   /* A lookup: the replica applies its log up to the owner's commit point. */
-  :: d_step { me.phase == SERVING && me.commit > 0 && WORKS && MAY_ANSWER ->
+  :: d_step { me.phase == SERVING && MAY_READ && me.commit > 0 && WORKS && MAY_ANSWER ->
        common_prefix(it.log, promised, j);
        assert(j >= me.commit)
      }
   od
 }
 
-#define MAY_RESTART (restarts < RESTARTS && (r == 0 || restarts > 0))  /* replicas are symmetric */
+/* Replicas are symmetric. */
+#ifdef AROUND_TAKEOVER
+#define IS_TIME (restarts == 0 -> owner[1].phase == FENCING && owner[1].heard == 0 : owner[1].phase == SERVING)
+#else
+#define IS_TIME true
+#endif
+#ifdef ONLY_LOSSES
+#define MAY_RESTART (restarts < RESTARTS && r == restarts && IS_TIME)
+#else
+#define MAY_RESTART (restarts < RESTARTS && (r == 0 || restarts > 0))
+#endif
 #define OTHERS_HARM MAX(replica[(r + 1) % 3].harm, replica[(r + 2) % 3].harm)
 
 #ifdef NO_ROLLBACK_ALONE
@@ -600,7 +634,9 @@ end:
 #ifdef CLEAN_STOPS
        :: how = UNHARMED
 #endif
+#ifndef ONLY_LOSSES
        :: how = CRASHED
+#endif
        :: MAY_LOSE -> how = FORGOT
 #ifdef ROLLBACKS
        :: MAY_ROLL_BACK -> how = ROLLED_BACK
