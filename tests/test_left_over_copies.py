@@ -4,6 +4,7 @@ import shutil
 import signal
 
 from admin import everything
+from closures import up_on_trust
 from test_recovery import ROWS, start_with_a_spare
 from waiting import wait_until
 
@@ -64,5 +65,5 @@ def test_nodes_that_only_tombstones_name_are_not_given_up_for_a_left_over_copy(n
     wait_until(lambda: "may hold a newer copy" in str(cluster.status()["problems"]))
     refusal = cluster.run("recover", "--accept-loss", check=False)
     assert refusal.returncode == 1 and "it may have moved on" in refusal.stderr
-    cluster.up()
+    assert up_on_trust(cluster)
     assert cluster.patient().get("z") == b"new"

@@ -10,6 +10,7 @@ import redis
 
 from admin import (call_etcd, differences, everything, fill_four_ranges, starts, write,
                    write_without)
+from closures import trust_disks
 from patience import pipelined
 from waiting import wait_until
 
@@ -136,6 +137,8 @@ def test_a_route_from_after_a_join_erases_no_restored_copy(cluster, tmp_path, ma
         shutil.move(tmp_path / name, cluster.node(name)["data_dir"])
     cluster.up(check=False, timeout="5s")
 
+    if marks == "deleted":
+        trust_disks(cluster)
     wait_until(lambda: cluster.status()["healthy"] or "accept-loss" in remedies(cluster))
     cluster.run("recover", "--accept-loss")
     cluster.wait_healthy()
