@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct JournalMark {
   uint64_t run = 0;             // The folders hold this number, or a higher one.
   std::vector<Former> formers;  // The latest first.
   uint32_t doubt = 0;           // The latest that the folders have had: see wire::Continuity.
+  // etcd's Raft index exceeded its revision by at least this much before the mark was written.
+  std::optional<int64_t> raft_lead;
 
   // Whether it says anything of these folders.
   bool Names(uint64_t folders_pair_id) const;

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kTick = 500ms;
 constexpr uint64_t kTicksPerMark = 4;
 constexpr Duration kRecentMarkAge = (kTicksPerMark + 1) * kTick;
+constexpr uint32_t kDoubtOfNoDisk = UINT32_MAX;
 constexpr int kTakeAttemptsMax = 4;
 // Between the marks that owners ask for. Forty nodes then make 2,000 writes a second at most.
 constexpr Duration kSpacingPerNode = 500us;
@@ -55,8 +56,13 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
   const uint64_t latest_end = mark_.durable_end;
   // By the start, it is also above the numbers that interrupted starts left only in other folders.
   run_ = std::max({mark_.start, mark_.run + 1, last_run + 1});
-  const bool is_missing = !mark_.Names(pair_id);
+  const absl::StatusOr<bool> is_restored =
+      Patiently(patience_, [&] { return FitRaftLead(found_.revision); });
+  WEIR_TRY(is_restored.status());
+  const bool is_missing = *is_restored || !mark_.Names(pair_id);
   std::set<RangeId> outdated = mark_.MoveTo(pair_id);
+  // The new lead must not vouch for them either.
+  for (auto& former : mark_.formers) former.doubt = *is_restored ? kDoubtOfNoDisk : former.doubt;
   missed_run_ = last_run < mark_.run;
   return Past{mark_.durable_end, latest_end, std::move(outdated),
               missed_run_,       is_missing, mark_.doubt};
@@ -174,10 +180,25 @@ absl::Status EtcdRecorder::SaveRun() {
   return absl::OkStatus();
 }
 
+// The status gives at least the lead. With a revision that is read after it, it gives at most that.
+absl::StatusOr<bool> EtcdRecorder::FitRaftLead(int64_t revision) {
+  const std::lock_guard lock(etcd_mutex_);
+  const absl::StatusOr<control::Etcd::LogPosition> member = etcd_.ReadLogPosition();
+  WEIR_TRY(member.status());
+  if (member->revision < revision) return absl::UnavailableError("a member of etcd lags behind");
+  const bool has_fallen = member->raft_index - member->revision < mark_.raft_lead;
+  if (mark_.raft_lead && !has_fallen) return false;
+  const absl::StatusOr<control::Etcd::Listing> later = etcd_.List(key_);
+  WEIR_TRY(later.status());
+  mark_.raft_lead = member->raft_index - later->revision;
+  return has_fallen;
+}
+
 absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   const uint64_t durable_end = journal_durable_end_();
   if (std::exchange(end_at_save_, durable_end) != durable_end) save_due_ = true;
   if (save_due_) SaveRun().IgnoreError();
+  WEIR_TRY(FitRaftLead(/*revision=*/0).status());
   WEIR_TRY(WriteMark(token));
   note_mark_(marked_end_);
   return absl::OkStatus();

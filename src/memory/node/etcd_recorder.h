@@ -28,6 +28,10 @@ namespace weir::node {
 // a higher number than the last, and saves it in its folders. The mark names the run that gave it
 // its offset. Folders with a lower number have missed that run, however long their journal is.
 //
+// Each revision of etcd takes an entry of its Raft log, so the log's lead over the revision never
+// falls. But etcd's own restore keeps the revision and begins a new log. So the mark holds that
+// lead, and a start that finds less takes the mark for missing.
+//
 // Every write of the mark is a compare-and-swap, and every start makes one. So a write that timed
 // out cannot land after the next start. Nor does a process overwrite the mark of a later one.
 class EtcdRecorder {
@@ -43,7 +47,7 @@ class EtcdRecorder {
     uint64_t latest_end = 0;     // That of the folders that the node last ran on.
     std::set<RangeId> outdated;  // The ranges that it has held on other folders since these.
     bool missed_run = false;
-    bool is_missing = false;  // etcd has no mark of these folders.
+    bool is_missing = false;  // etcd has no mark of these folders, or a restored one.
     uint32_t doubt = 0;
   };
   absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
@@ -80,6 +84,9 @@ class EtcdRecorder {
  private:
   void Run();
   absl::Status SaveRun();
+  // Gives the mark today's lead, if it has none or a higher one. Returns whether it had a higher
+  // one by the word of a member that has reached that revision.
+  absl::StatusOr<bool> FitRaftLead(int64_t revision);
   absl::Status LeaveMark(uint64_t token);
   bool Covers(RangeId range);
   void MarkSoon(OnMarked done);

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "common/base/check.h"
+#include "control/etcd/records.h"
 #include "control/etcd/test_etcd.h"
 
 namespace weir::node {
@@ -202,6 +203,50 @@ TEST_F(EtcdRecorderTest, AMarkIsMissingUnlessItNamesTheFoldersInTheirCluster) {
   EXPECT_TRUE(is_missing("cluster", stand_in));
   ASSERT_TRUE(StartOn(stand_in).ok());
   EXPECT_FALSE(is_missing("cluster", real));
+}
+
+TEST_F(EtcdRecorderTest, AMarkIsNoEvidenceOnceEtcdHasBegunANewRaftLog) {
+  control::Etcd etcd(etcd_.endpoints());
+  const auto past = [this](const Disk& disk) {
+    EtcdRecorder recorder(etcd_.endpoints(), "cluster", "memory-0", 9);
+    return recorder.ReadMark(disk.pair_id, disk.run).value();
+  };
+  // As etcd's own restore does, it keeps the keys, and its revisions have no entries in the log.
+  const auto restore = [&] {
+    const control::Etcd::Entry mark = etcd.Get(control::JournalKey("memory-0")).value();
+    etcd_.RestartEmpty();
+    ASSERT_TRUE(control::Etcd(etcd_.endpoints()).Commit({}, {&mark, 1}).value());
+  };
+  const auto lengthen_log = [&] {
+    for (int count = 0; count < 20; ++count) ASSERT_TRUE(etcd.GrantLease(1h).ok());
+  };
+  lengthen_log();
+  Disk real;
+  EXPECT_FALSE(MissedRun(real));
+  etcd_.Kill();
+  etcd_.Start();
+  ASSERT_TRUE(etcd.Compact(etcd.ReadLogPosition().value().revision).ok());
+  ASSERT_TRUE(etcd.Defragment().ok());
+  EXPECT_FALSE(past(real).is_missing);
+  restore();
+  EXPECT_TRUE(past(real).is_missing);
+
+  // Nor does a start on other folders hide that.
+  Disk stand_in{.pair_id = real.pair_id - 1};
+  ASSERT_TRUE(StartOn(stand_in).ok());
+  EXPECT_NE(past(real).doubt, 0);
+  EXPECT_FALSE(past(stand_in).is_missing);
+}
+
+TEST_F(EtcdRecorderTest, ARunningNodeVouchesForItsMarkInARestoredEtcd) {
+  control::Etcd etcd(etcd_.endpoints());
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(etcd.GrantLease(1h).ok());
+  Disk disk;
+  ASSERT_TRUE(StartOn(disk).ok());
+  etcd_.RestartEmpty();
+  JournalAndStop();
+  EtcdRecorder next(etcd_.endpoints(), "cluster", "memory-0", 9);
+  EXPECT_FALSE(next.ReadMark(disk.pair_id, disk.run).value().is_missing);
 }
 
 TEST_F(EtcdRecorderTest, TheDiskNotesOnlyAMarkThatEtcdHasConfirmed) {

@@ -267,7 +267,7 @@ uint64_t DrawNonZero(const Node& node) {
 // Why the start cannot tell whether the disks are old ones; null if it can.
 const char* MissingEvidence(Node& node, const EvidenceFile::Record& evidence) {
   const Environment& environment = node.environment;
-  if (environment.mark_is_missing) return "etcd has no mark of these folders";
+  if (environment.mark_is_missing) return "etcd has no mark of these folders, or was restored";
   if (environment.journal_durable_end < evidence.marked_end) {
     return "etcd's mark is older than one that it had confirmed, or node-evidence is damaged";
   }
