@@ -6,10 +6,8 @@
 
 **Cause.** Only points show which history a backup follows, and the undone one had none.
 
-**Fix.** A base keeps a page only if a point has appeared in the ten seconds before. Otherwise it waits for one, and reads the page again.
+**First fix.** A base kept a page only if a point had appeared in the ten seconds before. That relied on time. A point of the history before the copy that shows late, as on a shared file system, let the same page in again.
 
-**Cost.** A base stands still while any range is out of service.
+**Fix.** [A page counts once the feed has led from it to a saved point](../pages-of-a-base.md).
 
-**Left.** This relies on time. If a cluster is stopped, copied and started again within those ten seconds under a running backup, and no point follows, such a page would still stay. That was not run.
-
-**Test.** `tests/test_undone_base.py`. Its first form passed without the fix: its one job waited for the closed range before it had recorded any page.
+**Test.** `tests/test_undone_base.py`. Its first form passed without the first fix: its one job waited for the closed range before it had recorded any page.

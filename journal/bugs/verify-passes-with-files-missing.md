@@ -8,6 +8,6 @@
 
 **Fix.** Each `base` names the point that the earlier generations had reached, and their files must lead there, as they must to the share's progress. A generation is now dropped by one rename, so one that has files but no `base` is damaged.
 
-**Left.** A `base` from before 0.3.0 names no such point, so a hole right before it still passes for a gap of the feed. No fix is possible: version 1 writes the same bytes after a gap as after a base that was merely due, so the two folders are equal. A restore to a time in that hole is refused either way. `OpenBugVerifyingMissesChangesBeforeABaseOfVersion1` shows it.
+**Bases of version 1.** A `base` from before 0.3.0 names no such point, so a hole right before it passed for a gap of the feed until 0.5.0. The two cannot be told apart: version 1 writes the same bytes after a gap as after a base that was merely due, so the two folders are equal. A restore to a time in that hole is refused either way. `--verify` now fails on such a hole, and calls it unverifiable (`AGapBeforeABaseOfVersion1CannotBeVerified`). The price is a failure for a true gap too, until the generations before it are moved away.
 
 **Test.** `VerifyingTellsMissingFilesFromAGapOfTheFeed`.

@@ -17,6 +17,7 @@ namespace {
 using Code = Status::Code;
 
 constexpr Duration kRetryPause = 50ms;
+constexpr Duration kMarkPatience = 5s;
 // The feed is given up once it has given nothing through both of these.
 constexpr Duration kStalledFeedTime = 30s;
 constexpr uint64_t kStalledFeedPointCount = 10;
@@ -108,15 +109,26 @@ void Session::Close(const client::SnapshotId& id) {
 }
 
 absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
-  Buffer page;
+  return ReadPages(std::move(interval), snapshot, /*marked=*/false, [&](const Page& page) {
+    return page.rows.empty() ? absl::OkStatus() : on_page(page.bytes.view(), page.rows);
+  });
+}
+
+absl::Status Session::ReadMarked(Bounds interval, OnAnyPage on_page) {
+  return ReadPages(std::move(interval), /*snapshot=*/0, /*marked=*/true, on_page);
+}
+
+absl::Status Session::ReadPages(Bounds interval, uint64_t snapshot, bool marked,
+                                OnAnyPage on_page) {
+  Page page;
   std::optional<Bounds> rest = std::move(interval);
-  const auto done = [&](const rpc::Result<wire::Scan::Reply>& result, client::Link* /*link*/) {
+  const auto done = [&](const rpc::Result<wire::Scan::Reply>& result, client::Link* link) {
     if (result.code == rpc::Code::kExpired) return Finish(client::kSnapshotGone);
     if (!result.ok()) return Finish(client::ToStatus(result.code, result.detail));
-    page.Clear();
-    page.Append(result.reply.rows);
-    rest = result.reply.rest;
-    Finish({});
+    page.bytes.Clear();
+    page.bytes.Append(result.reply.rows);
+    page.rest = result.reply.rest;
+    marked ? AskForMark(link->caller(), {*rest, result.reply.at}, page.mark) : Finish({});
   };
   for (Retries retries(target_, worker_pool_); rest && !rest->empty();) {
     WEIR_TRY(worker_pool_.status());
@@ -125,11 +137,12 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
                  wire::Scan{.interval = *rest, .limit = UINT64_MAX, .snapshot = snapshot}, done);
     });
     if (code_ == Code::kOk) {
-      std::vector<wire::StoredRow> rows;
-      if (page.size() > kBlockSizeMax || !wire::DecodeRows(page.view(), rows)) {
+      page.rows.clear();
+      if (page.bytes.size() > kBlockSizeMax || !wire::DecodeRows(page.bytes.view(), page.rows)) {
         return absl::InternalError("an owner sent a page that makes no sense");
       }
-      if (!rows.empty()) WEIR_TRY(on_page(page.view(), rows));
+      WEIR_TRY(on_page(page));
+      rest = page.rest;
       retries.OnProgress();
     } else if (code_ == Code::kExpired && snapshot != 0) {
       return absl::UnavailableError(
@@ -141,6 +154,25 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
     }
   }
   return absl::OkStatus();
+}
+
+// Another history has the same stamps. So the question goes out once, on the connection that has
+// just given the page, and any failure has the page read again.
+void Session::AskForMark(rpc::Caller& owner, const wire::OpenFeed& request,
+                         client::FeedCursor& mark) {
+  if (!owner.connected()) return Finish({Code::kBusy, "the connection to the owner has ended"});
+  auto patience = std::make_unique<io::Timer>(
+      *loop_, [this, &owner] { loop_->Post([&owner] { owner.Reset(); }); });
+  patience->After(kMarkPatience);
+  owner.Call(request, [this, &mark, patience = std::move(patience)](const auto& result) {
+    if (!result.ok()) {
+      return Finish(
+          {result.code == rpc::Code::kDenied ? Code::kDenied : Code::kBusy, result.detail});
+    }
+    const wire::OpenFeed::Reply& reply = result.reply;
+    mark.parts = {{{reply.bounds.start, reply.bounds.start + '\0'}, reply.place, reply.since}};
+    Finish({});
+  });
 }
 
 absl::Status Session::ReadRows(Bounds interval,
@@ -170,9 +202,9 @@ absl::StatusOr<std::string> Session::OpenFeed() {
   }
 }
 
-absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
-                                       PointCount point_count,
-                                       absl::FunctionRef<absl::Status(const Change&)> on_change) {
+absl::StatusOr<Session::Way> Session::ReadFeed(
+    client::FeedCursor cursor, const client::FeedCursor& until, PointCount point_count,
+    absl::FunctionRef<absl::Status(const Change&)> on_change) {
   absl::Status saved;
   bool caught_up = false;
   const FeedCallback done = [&](Status status, const FeedPage& page) {
@@ -202,6 +234,8 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
       progressed_at = Now();
       points_then = point_count();
       has_reached_all = false;
+    } else if (code_ == Code::kInvalid && message_ == wire::kPastUntil) {
+      return Way::kBeginsPast;
     } else if (is_stalled && !std::exchange(has_reached_all, true)) {
       // Other shares may have taken those points while this one was cut off.
       WEIR_TRY(OpenFeed().status());
@@ -209,13 +243,20 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
                is_stalled) {
       spdlog::warn("cannot read the changes from key {}: {}", Printable(cursor.interval().start),
                    message_);
-      return false;
+      return Way::kBroken;
     } else {
       WEIR_TRY(retries.OnFailure("read the changes from key " + Printable(cursor.interval().start),
                                  *code_, message_));
     }
   }
-  return true;
+  return Way::kLeadsThere;
+}
+
+absl::StatusOr<Session::Way> Session::FollowMark(const client::FeedCursor& mark,
+                                                 const client::FeedCursor& until,
+                                                 PointCount point_count) {
+  if (mark.parts.front().place == until.parts.front().place) return Way::kLeadsThere;
+  return ReadFeed(mark, until, point_count, [](const Change&) { return absl::OkStatus(); });
 }
 
 void Session::Await(absl::FunctionRef<void()> start) {

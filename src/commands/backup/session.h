@@ -70,17 +70,40 @@ class Session {
   absl::Status ReadRows(Bounds interval,
                         absl::FunctionRef<absl::Status(const wire::StoredRow&)> on_row);
 
+  struct Page {
+    Buffer bytes;  // Its rows, encoded. There may be none.
+    std::vector<wire::StoredRow> rows;
+    std::optional<Bounds> rest;  // Of the interval.
+    // Where in its range's log it was read, and so in which history: a cursor for the range's first
+    // key. Only ReadMarked() gives it.
+    client::FeedCursor mark;
+  };
+  using OnAnyPage = absl::FunctionRef<absl::Status(const Page&)>;
+  // Each page is the latest.
+  absl::Status ReadMarked(Bounds interval, OnAnyPage on_page);
+
   // A cursor for all keys.
   absl::StatusOr<std::string> OpenFeed();
   // Rises while all ranges are served.
   using PointCount = absl::FunctionRef<uint64_t()>;
-  // False if the cluster cannot give all of those changes any more, or has long failed to although
-  // it was in service.
-  absl::StatusOr<bool> ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
-                                PointCount point_count,
-                                absl::FunctionRef<absl::Status(const Change&)> on_change);
+  enum class Way : uint8_t {
+    kLeadsThere,
+    kBeginsPast,
+    // The cluster cannot give all of those changes, or has long failed to although it was in
+    // service.
+    kBroken,
+  };
+  absl::StatusOr<Way> ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
+                               PointCount point_count,
+                               absl::FunctionRef<absl::Status(const Change&)> on_change);
+  // The same, for a page's mark and a cursor for the same key.
+  absl::StatusOr<Way> FollowMark(const client::FeedCursor& mark, const client::FeedCursor& until,
+                                 PointCount point_count);
 
  private:
+  absl::Status ReadPages(Bounds interval, uint64_t snapshot, bool marked, OnAnyPage on_page);
+  // Ends with Finish().
+  void AskForMark(rpc::Caller& owner, const wire::OpenFeed& request, client::FeedCursor& mark);
   // Runs `start`, and then the loop until Finish().
   void Await(absl::FunctionRef<void()> start);
   void Finish(Status status);

@@ -141,6 +141,14 @@ absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
     // Before 0.3.0, a backup could begin without knowing its cluster.
     if (!base->cluster_id.empty()) cluster_ids_.insert(base->cluster_id);
     ExpectChanges(share, base->follows);
+    if (base->follows == 0 && !share.bases.empty() && share.saved < start) {
+      share.doubt = fmt::format(
+          "the gap from {} to {} cannot be verified: {} does not say whether the feed had expired "
+          "there or files are missing, as no base from before Weir 0.3.0 does. Move the "
+          "generations "
+          "before it away to verify the rest",
+          FormatTime(share.saved), FormatTime(start), folder_.File(generation).path);
+    }
     share.keys = base->keys;
     if (base->whole_from != 0) share.bases[start] = *std::move(base);
   } else {
@@ -335,6 +343,7 @@ absl::Status Catalog::CheckOtherFiles(const Bounds& keys, const Plan& plan,
                                       WorkerPool& worker_pool) const {
   std::set<std::string_view> checked;
   for (const Contents::File& file : plan.files) checked.insert(file.path);
+  absl::Status doubt;
   for (const Share& share : shares_) {
     if (share.keys && share.keys->Intersect(keys).empty()) continue;
     if (!share.damage.empty()) return absl::DataLossError(share.damage);
@@ -359,8 +368,9 @@ absl::Status Catalog::CheckOtherFiles(const Bounds& keys, const Plan& plan,
       if (!absl::IsNotFound(folder_.Read<BaseRecord>(names::Base(generation)).status()))
         return flaw;
     }
+    if (!share.doubt.empty()) doubt = absl::DataLossError(share.doubt);
   }
-  return absl::OkStatus();
+  return doubt;
 }
 
 // Whether no point can ever come between the two.

@@ -53,7 +53,7 @@ class Catalog {
   // For the last point up to that time.
   absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;
   // Reads the files of all points that the plan leaves out. It also fails for a flaw that the plan
-  // could do without.
+  // could do without, and for a gap that may be one.
   absl::Status CheckOtherFiles(const Bounds& keys, const Plan& plan, WorkerPool& worker_pool) const;
   // Refuses a part of the keys while a running backup could give the other parts a later point.
   absl::Status CheckSettled(const Bounds& keys, UnixMs until) const;
@@ -86,6 +86,7 @@ class Catalog {
     std::map<UnixMs, UnixMs> points;    // Each with the latest generation that leads to it.
     UnixMs first_point = kEndOfTime;    // Before any file was excluded.
     std::string damage;                 // The last flaw that a running backup cannot have caused.
+    std::string doubt;                  // The last gap that may be such a flaw, or the feed's.
 
     void FindPoints();
     std::string Describe() const;

@@ -38,12 +38,19 @@ std::vector<Bounds> Cut::RangesOf(const Bounds& keys) const {
 
 absl::StatusOr<bool> Cut::ReadUpTo(const Cut& later, const Bounds& keys, Session& session,
                                    ChangeSorter& sorter, Session::PointCount point_count) const {
-  return session.ReadFeed(Narrowed(keys), later.Narrowed(keys), point_count,
-                          [&](const Change& change) { return Save(change, sorter); });
+  const absl::StatusOr<Session::Way> way =
+      session.ReadFeed(Narrowed(keys), later.Narrowed(keys), point_count,
+                       [&](const Change& change) { return Save(change, sorter); });
+  WEIR_TRY(way.status());
+  return *way == Session::Way::kLeadsThere;
 }
 
 client::FeedCursor Cut::Narrowed(const Bounds& keys) const {
-  client::FeedCursor narrowed = cursor_;
+  const auto first = cursor_.parts.begin() + static_cast<ptrdiff_t>(cursor_.IndexOf(keys.start));
+  const auto last = std::find_if(first, cursor_.parts.end(), [&](const auto& part) {
+    return !keys.Contains(std::max(part.keys.start, keys.start));
+  });
+  client::FeedCursor narrowed{{first, last}};
   narrowed.Narrow(keys);
   return narrowed;
 }

@@ -16,10 +16,9 @@ class Cut {
   // The changes to the keys from here to a later cut. False if the feed no longer has them.
   absl::StatusOr<bool> ReadUpTo(const Cut& later, const Bounds& keys, Session& session,
                                 ChangeSorter& sorter, Session::PointCount point_count) const;
-
- private:
   client::FeedCursor Narrowed(const Bounds& keys) const;
 
+ private:
   client::FeedCursor cursor_;
 };
 

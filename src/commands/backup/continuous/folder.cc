@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
 
@@ -14,6 +16,7 @@ namespace {
 
 // Without colons, which some file systems refuse.
 constexpr const char* kTimeInName = "%Y-%m-%dT%H-%M-%E3SZ";
+constexpr std::string_view kBaseRowsPrefix = "base-";
 
 std::string Format(const char* format, UnixMs time) {
   return absl::FormatTime(format, absl::FromUnixMillis(static_cast<int64_t>(time)),
@@ -89,7 +92,7 @@ std::string Generation(const std::string& share, UnixMs start) {
 }
 
 std::string BaseRows(const std::string& generation, uint64_t number) {
-  return fmt::format("{}/base-{:06}", generation, number);
+  return fmt::format("{}/{}{:06}", generation, kBaseRowsPrefix, number);
 }
 
 std::string Changes(const std::string& generation, Span span) {
@@ -191,12 +194,17 @@ absl::Status Folder::Remove(const std::string& name) const {
   return Failure("remove", path_ / name, error.value());
 }
 
-absl::Status Folder::RemoveDrafts(const std::string& name) const {
-  const auto found = List(name);
+absl::Status Folder::RemoveLeftOvers(const std::string& generation, const BaseRecord& base) const {
+  const auto found = List(generation);
   WEIR_TRY(found.status());
+  std::set<std::string> named;
+  for (const uint64_t number : base.files) named.insert(names::BaseRows(generation, number));
   for (const std::string& entry : *found) {
-    if (entry.ends_with(OutputFile::kDraftSuffix))
-      WEIR_TRY(Remove(fmt::format("{}/{}", name, entry)));
+    const std::string name = fmt::format("{}/{}", generation, entry);
+    if (entry.ends_with(OutputFile::kDraftSuffix) ||
+        (entry.starts_with(kBaseRowsPrefix) && !named.contains(name))) {
+      WEIR_TRY(Remove(name));
+    }
   }
   return absl::OkStatus();
 }

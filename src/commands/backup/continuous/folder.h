@@ -132,8 +132,8 @@ class Folder {
   absl::Status MakeFolder(const std::string& name) const;
   absl::Status Remove(const std::string& name) const;
   absl::Status Rename(const std::string& name, const std::string& new_name) const;
-  // Of the files that a killed process was writing in that folder.
-  absl::Status RemoveDrafts(const std::string& name) const;
+  // The drafts in a generation, and the files of rows that its base does not name.
+  absl::Status RemoveLeftOvers(const std::string& generation, const BaseRecord& base) const;
 
   // Its header has the time `stamp`, or else the present.
   absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name,

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/fsuid.h>
 
 #include <fstream>
@@ -414,13 +413,19 @@ TEST_F(BackupPoints, VerifyingTellsMissingFilesFromAGapOfTheFeed) {
   }
 }
 
-TEST_F(BackupPoints, OpenBugVerifyingMissesChangesBeforeABaseOfVersion1) {
+TEST_F(BackupPoints, AGapBeforeABaseOfVersion1CannotBeVerified) {
   AddGeneration({}, 1, 3);
   AddGeneration({}, 3, 5, /*finished=*/true, /*follows=*/0);
+  const auto verify = [this] { return Verify({.path = folder().path()}, worker_pool()).status(); };
+  EXPECT_EQ(verify(), absl::OkStatus());
   const std::string first = names::Generation(names::Share({}), 1000);
   ASSERT_TRUE(folder().Remove(names::Changes(first, {2000, 3000})).ok());
-  const bool passes = Verify({.path = folder().path()}, worker_pool()).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes), "passes");
+  EXPECT_THAT(std::string(verify().message()),
+              testing::HasSubstr("the gap from " + FormatTime(2000) + " to " + FormatTime(3000) +
+                                 " cannot be verified"));
+  EXPECT_EQ(Outcome(), "5");
+  ASSERT_TRUE(folder().Remove(first).ok());
+  EXPECT_EQ(verify(), absl::OkStatus());
 }
 
 TEST_F(BackupPoints, AnIntervalMayBeFarBehindAlthoughTheTimesAreClose) {

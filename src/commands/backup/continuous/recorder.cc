@@ -64,9 +64,9 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
   NoteReach();
   WEIR_TRY(Resume());
   for (Instant lingers_until = Instant::max();;) {
-    const absl::StatusOr<BaseCopy::State> base = base_->state();
-    WEIR_TRY(base.status());
-    const bool is_whole = base->whole_from != 0 && record_.point >= base->whole_from;
+    WEIR_TRY(RecordBase());
+    const BaseRecord& base = base_->record();
+    const bool is_whole = base.whole_from != 0 && record_.point >= base.whole_from;
     if (is_whole) WEIR_TRY(NoteWhole());
     const absl::StatusOr<bool> has_lost = HasLostFiles();
     WEIR_TRY(has_lost.status());
@@ -75,7 +75,7 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
       WEIR_TRY(StartAnew("some of the folder's files are missing"));
       continue;
     }
-    if (is_whole && !is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
+    if (is_whole && !is_stopping()) WEIR_TRY(RenewBaseIfDue(base));
     // Asked first, as one may save the point and end at any moment.
     const absl::StatusOr<bool> goes_on = has_saved_last() ? OtherSharesRun() : true;
     WEIR_TRY(goes_on.status());
@@ -112,7 +112,6 @@ absl::Status Recorder::Resume() {
   }
 
   spdlog::info("carrying on from {}", FormatTime(record_.point));
-  WEIR_TRY(folder_.RemoveDrafts(Generation()));
   WEIR_TRY(CopyBase(*std::move(base)));
   return points_.Take().status();
 }
@@ -144,6 +143,8 @@ absl::Status Recorder::StartGeneration(const Point& point, std::string_view reas
 
 // By default, all shares together read as fast as a dump.
 absl::Status Recorder::CopyBase(BaseRecord base) {
+  base_.reset();
+  WEIR_TRY(folder_.RemoveLeftOvers(Generation(), base));
   const absl::StatusOr<Cut> cut = Cut::Parse(record_.cursor);
   WEIR_TRY(cut.status());
   const uint64_t rate =
@@ -153,6 +154,15 @@ absl::Status Recorder::CopyBase(BaseRecord base) {
       BaseCopy::Setting{folder_, target_, points_, sessions_.size(), rate}, Generation(),
       std::move(base));
   return absl::OkStatus();
+}
+
+absl::Status Recorder::RecordBase() {
+  const absl::StatusOr<bool> counts =
+      base_->RecordUpTo({record_.point, record_.cursor}, sessions_.front());
+  if (!counts.ok() || *counts) return counts.status();
+  spdlog::warn("the feed does not lead from the base's latest pages to {}, so they are read again",
+               FormatTime(record_.point));
+  return CopyBase(base_->record());
 }
 
 absl::Status Recorder::AdvanceTo(const Point& point) {
@@ -261,7 +271,7 @@ absl::StatusOr<bool> Recorder::SaveChanges(const Point& point) {
   return true;
 }
 
-absl::Status Recorder::RenewBaseIfDue(const BaseCopy::State& base) {
+absl::Status Recorder::RenewBaseIfDue(const BaseRecord& base) {
   const bool is_old = 1ms * (record_.point - record_.generation) >= options_.base_period ||
                       ages_.LastOlderThan(options_.base_period) >= record_.generation;
   if (!is_old &&

@@ -37,6 +37,7 @@ class Recorder {
   absl::Status StartGeneration(const Point& point, std::string_view reason);
   absl::Status StartAnew(std::string_view reason);
   absl::Status CopyBase(BaseRecord base);
+  absl::Status RecordBase();
   absl::Status SaveProgress(const Point& point);
   absl::Status NoteWhole();
   absl::StatusOr<bool> HasLostFiles();
@@ -44,7 +45,7 @@ class Recorder {
   absl::StatusOr<bool> OtherSharesRun() const;
   absl::Status AdvanceTo(const Point& point);
   absl::StatusOr<bool> SaveChanges(const Point& point);
-  absl::Status RenewBaseIfDue(const BaseCopy::State& base);
+  absl::Status RenewBaseIfDue(const BaseRecord& base);
   std::string Generation() const { return names::Generation(share_, record_.generation); }
 
   const Folder& folder_;
