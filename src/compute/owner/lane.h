@@ -8,10 +8,9 @@
 #include "common/base/quota.h"
 #include "common/rpc/server.h"
 #include "compute/owner/expiry/node_clock.h"
-#include "compute/owner/pause_gate.h"
+#include "compute/owner/key_uses.h"
 #include "compute/owner/replication/peer.h"
 #include "compute/owner/service.h"
-#include "compute/owner/writes/sessions.h"
 #include "compute/owner/writes/watches.h"
 #include "protocol/log/record.h"
 #include "protocol/wire/owner_calls.h"
@@ -27,11 +26,10 @@ struct Lane {
   lease::LeaseHolder& lease_holder;
   const Options options;
   rpc::Server server;
-  // Of the requests that wait for a range to be served, or at the gate.
+  // Of the requests that wait for a range to be served, or that `key_uses` holds.
   size_t parked_bytes = 0;
-  Sessions sessions{loop, server, lease_holder.lease_periods()};
-  PauseGate pause_gate{loop, server, lease_holder.lease_periods(), parked_bytes,
-                       options.shares.parked_calls};
+  KeyUses key_uses{loop, server, lease_holder.lease_periods(), parked_bytes,
+                   options.shares.parked_calls};
   NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
   std::map<std::pair<std::string, uint32_t>, rpc::Caller> last_owners;  // By node and lane.

@@ -10,6 +10,7 @@ namespace weir::owner {
 // Where a reply goes, and when its request reached the lane.
 struct Requester : rpc::ReplyTo {
   Instant arrived;
+  Instant noted = Instant::min();  // When KeyUses noted it, if it has.
 };
 
 struct RequestWaits : Histogram {

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -37,6 +38,7 @@ Reason reasons[] = {
      "wrong clocks have moved the range's time past that deadline: see weir status"},
     {Refusal::kLife, "life", "the memory nodes' clocks disagree too much to count a time to live"},
     {Refusal::kLane, "lane", "the key's owner is overloaded"},
+    {Refusal::kOvertaken, "overtaken", wire::Write::kOvertaken},
 };
 
 Reason& ReasonFor(Refusal why) {

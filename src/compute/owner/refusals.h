@@ -22,6 +22,7 @@ enum class Refusal : uint8_t {
   kClocks,
   kLife,
   kLane,
+  kOvertaken,
 };
 
 // What the client is told. Empty for kNone.

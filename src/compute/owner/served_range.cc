@@ -47,30 +47,29 @@ bool Covers(const log::Pin* pin, const Bounds& keys) {
 }  // namespace
 
 ServedRange::ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& listener,
-                         Adoption adoption)
+                         Adoption adoption, KeyUses::Past past)
     : lane_(lane),
       reads_(reads),
+      uses_(lane.key_uses, std::move(past)),
       log_(lane, listener, std::move(adoption)),
       time_(lane, log_),
-      writes_(lane, log_, time_, reads.lookups),
+      writes_(lane, log_, time_, reads.lookups, uses_),
       holds_(lane.loop, log_),
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
       start_watch_(lane, log_, listener),
-      load_(lane.loop) {
-  lane.pause_gate.NoteUse(PauseGate::Keys::kAll);
-}
+      load_(lane.loop) {}
 
 void ServedRange::Serve(Requester to, const wire::Write& request,
-                        std::span<const Operation> operations) {
+                        std::span<const Operation> operations, KeyUses::Place place) {
   load_.CountWrite(operations.front().key);
-  writes_.Submit(to, request, operations);
+  writes_.Submit(to, request, operations, std::move(place));
 }
 
 void ServedRange::Serve(Requester to, const wire::Write& request,
-                        const std::shared_ptr<LongWrite>& write) {
+                        const std::shared_ptr<LongWrite>& write, KeyUses::Place place) {
   load_.CountWrite(write->operations.front().key);
-  writes_.Submit(to, request, write);
+  writes_.Submit(to, request, write, std::move(place));
 }
 
 // A stamp that a client got from a deposed owner is never ahead, but this lane may be the deposed
@@ -81,20 +80,6 @@ bool ServedRange::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
   if (same_lineage && at.position != 0 && at.position <= log_.commit()) return false;
   lane_.server.Fail(to, Code::kExpired, "that position is not one of this owner's log");
   return true;
-}
-
-// A read at the commit point would miss that write, whose sender's users think it settled.
-void ServedRange::PutOffForFencedWrite(rpc::ReplyTo to) {
-  lane_.server.Fail(to, Code::kRetry, "a fenced node's write has yet to commit");
-}
-
-// Once a sender is known to be fenced, the read is put off anyway.
-PauseGate::Use ServedRange::UseOfRead(std::optional<std::string_view> key) {
-  Senders& senders = writes_.senders();
-  return !senders.empty() && (!key || writes_.recent_keys().MayContain(*key)) &&
-                 !senders.AnyFenced()
-             ? PauseGate::Use::kReadPastWrite
-             : PauseGate::Use::kRead;
 }
 
 template <class To, class Request>
@@ -140,10 +125,6 @@ void ServedRange::Serve(Requester to, const wire::Get& request, Pass pass) {
   ++lane_.totals.reads;
   load_.CountRead(request.key);
   if (RefuseIfForeign(to, request.at)) return;
-  if (request.at == wire::kLatest && writes_.senders().AnyFenced() &&
-      writes_.recent_keys().MayContain(request.key)) {
-    return PutOffForFencedWrite(to);
-  }
   if (request.unchanged &&
       (request.at.epoch != log_.epoch() ||
        writes_.recent_keys().MayHaveChanged(request.key, request.at.position))) {
@@ -174,7 +155,6 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   ++lane_.totals.reads;
   if (RefuseIfForeign(to, request.at)) return;
   const bool latest = request.at == wire::kLatest && request.snapshot == 0;
-  if (latest && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
@@ -247,7 +227,6 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
     return AwaitTimeToHold(request.freeze, request.stop,
                            ServingAgain(to, request, log_.range().bounds));
   }
-  if (!request.route_only && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   wire::Hold::Reply reply{stamp(), route()};
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
@@ -257,8 +236,7 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
   lane_.server.Reply(to, reply);
 }
 
-std::optional<uint64_t> ServedRange::Freeze(const wire::TimeStop& stop, wire::HeldPart& part) {
-  if (writes_.senders().AnyFenced()) return std::nullopt;
+uint64_t ServedRange::Freeze(const wire::TimeStop& stop, wire::HeldPart& part) {
   part = {log_.range().bounds, stamp(), time_.TimesAtCommit(stop)};
   log_.KeepReadable(part.at.position);
   return holds_.Begin(part.bounds);
@@ -350,6 +328,7 @@ void ServedRange::OnProgress() {
   writes_.OnProgress();
   time_keeper_.OnProgress();
   reconfigurer_.Step();
+  uses_.OnCommit(log_.commit());
 }
 
 Descriptor ServedRange::Split(std::string_view key, bool reserved) {
@@ -366,6 +345,7 @@ Descriptor ServedRange::Split(std::string_view key, bool reserved) {
 
 void ServedRange::Abort() {
   writes_.Abort();
+  uses_.Abort();
   reads_.lookups.Abort(log_);
   reads_.scans.Abort(log_);
   feed_.Abort();

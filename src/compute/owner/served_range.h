@@ -22,13 +22,16 @@ struct LaneReads {
 };
 
 // A lane's ownership of one range under one epoch. Requests are for keys inside its bounds, and
-// come only once its log is serving.
+// have been noted in uses(). Only writes come before its log is serving.
 class ServedRange {
  public:
-  ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption);
+  ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption,
+              KeyUses::Past past);
 
-  void Serve(Requester to, const wire::Write& request, std::span<const Operation> operations);
-  void Serve(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write);
+  void Serve(Requester to, const wire::Write& request, std::span<const Operation> operations,
+             KeyUses::Place place);
+  void Serve(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write,
+             KeyUses::Place place);
   // A read that might show a key past its deadline is served again, once the time has committed.
   enum class Pass : bool { kFirst, kSecond };
   void Serve(Requester to, const wire::Get& request, Pass pass = Pass::kFirst);
@@ -46,11 +49,8 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
   void Serve(rpc::ReplyTo to, const wire::HotKeys& request);
 
-  // Of a read at the commit point. Without a key, it is of all keys.
-  PauseGate::Use UseOfRead(std::optional<std::string_view> key = std::nullopt);
-
-  // For a hold of the whole lane. Nothing if no position may be named just now.
-  std::optional<uint64_t> Freeze(const wire::TimeStop& stop, wire::HeldPart& part);
+  // For a hold of the whole lane.
+  uint64_t Freeze(const wire::TimeStop& stop, wire::HeldPart& part);
   // Whether the hold has lasted.
   bool Thaw(uint64_t hold) { return holds_.End(hold); }
 
@@ -67,6 +67,7 @@ class ServedRange {
   // Answers all that is waiting. Only destruction may follow.
   void Abort();
 
+  KeyUses::Range& uses() { return uses_; }
   RangeTime& time() { return time_; }
   TimeKeeper& time_keeper() { return time_keeper_; }
   Replicator& log() { return log_; }
@@ -78,7 +79,6 @@ class ServedRange {
  private:
   wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }
   bool RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at);
-  void PutOffForFencedWrite(rpc::ReplyTo to);
   template <class Message>
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
   template <class Message>
@@ -91,6 +91,7 @@ class ServedRange {
 
   Lane& lane_;
   LaneReads& reads_;
+  KeyUses::Range uses_;
   Replicator log_;
   RangeTime time_;
   TimeKeeper time_keeper_{lane_, log_, time_};

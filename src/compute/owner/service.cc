@@ -20,6 +20,7 @@
 #include "compute/owner/writes/number_limit.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
+#include "protocol/topology/votes.h"
 #include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
 
@@ -44,6 +45,25 @@ struct Target {
   }
 };
 
+// Whether the write's lease period covers a range with these replicas.
+bool Covers(const wire::Write& write, std::span<const std::string> replicas) {
+  return write.unreached.empty() ||
+         Votes::Presumed(replicas).QuorumPasses([&](const std::string& node) {
+           return std::ranges::count(write.unreached, node) == 0;
+         });
+}
+
+const Operation& FirstOf(std::span<const Operation> steps) { return steps.front(); }
+const Operation& FirstOf(const std::shared_ptr<LongWrite>& write) {
+  return write->operations.front();
+}
+KeyUses::Keys KeysOf(std::span<const Operation> steps) { return KeyUses::Keys::Of(steps); }
+KeyUses::Keys KeysOf(const std::shared_ptr<LongWrite>& write) { return *write->keys; }
+bool AnyWrites(std::span<const Operation> steps) {
+  return std::ranges::any_of(steps, wire::Writes);
+}
+bool AnyWrites(const std::shared_ptr<LongWrite>& write) { return write->writes; }
+
 // Finds the range that a request is for.
 class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane {
  public:
@@ -51,7 +71,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
               Options options)
       : lane_{loop, directory, lease_holder, std::move(options)}, reads_(lane_) {
     lease_holder.AddLane(loop, *this);
-    lane_.pause_gate.set_probe([this](RangeId id) {
+    lane_.key_uses.set_probe([this](RangeId id) {
       const auto claim = claims_.find(id);
       if (claim == claims_.end()) return false;
       if (ServedRange* range = claim->second.serving()) range->log().NextRound();
@@ -143,12 +163,12 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return ranked_[ranks_->Rank(key)];
   }
 
-  // A task that handles the request anew, and its size.
+  // Its task handles the request anew.
   template <class Request>
-  std::pair<size_t, Task> Keep(Requester to, const Request& request) {
+  KeyUses::Held Keep(Requester to, const Request& request) {
     std::string bytes = Encoded(request);
     const size_t size = bytes.size() + sizeof(Request);
-    return {size, [this, to, bytes = std::move(bytes)] {
+    return {to, size, [this, to, bytes = std::move(bytes)] {
               if (!lane_.server.IsOpen(to)) return;
               Request parked;
               WEIR_CHECK(Decode(bytes, parked));
@@ -157,7 +177,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   // The lane may have been frozen since its turn began.
-  bool IsIsolated() { return lane_.directory.isolation().HoldsAt(lane_.loop.ExactNow()); }
+  bool IsIsolated() {
+    located_at_ = lane_.loop.ExactNow();
+    return lane_.directory.isolation().HoldsAt(located_at_);
+  }
 
   // Null if the request was parked, refused or redirected instead.
   template <class Request>
@@ -176,8 +199,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       constexpr bool kIsWrite = std::same_as<Request, wire::Write>;
       if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr)
         return unless_isolated(starting);
-      auto [size, resume] = Keep(to, request);
-      claim.Park(to, size, kIsWrite, std::move(resume));
+      // It will arrive anew, as nothing keeps others from passing it meanwhile.
+      KeyUses::Held kept = Keep({to, to.arrived}, request);
+      claim.Park(to, kept.size, kIsWrite, std::move(kept.resume));
       return nullptr;
     }
     const Directory& directory = lane_.directory;
@@ -188,39 +212,53 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return nullptr;
   }
 
+  // Of a read at the commit points of ranges that Locate() has just found. False if it must wait,
+  // or was refused.
   template <class Request>
-  bool HoldRead(Requester to, const Request& request, ServedRange& range, PauseGate::Use use,
-                PauseGate::Keys keys = PauseGate::Keys::kAll) {
-    if (lane_.pause_gate.Passes(to, keys, use)) return false;
-    auto [size, resume] = Keep(to, request);
-    lane_.pause_gate.Hold({to, size, std::move(resume), range.log().range().id});
-    return true;
+  bool Passes(Requester& to, const Request& request, std::span<ServedRange* const> ranges,
+              const KeyUses::Keys& keys) {
+    if (request.party.value == wire::kBystander) return true;
+    const KeyUses::Sender sender = KeyUses::SenderOf(request.party);
+    if (std::ranges::any_of(ranges,
+                            [&](ServedRange* range) { return !range->uses().HasNoted(to); })) {
+      if (RefuseIfReserved(to, ranges, keys, sender)) return false;
+      to.noted = located_at_;
+      RangeId met_in = 0;
+      for (ServedRange* range : ranges) {
+        if (range->uses().Note(keys, sender, to.noted, /*place=*/nullptr))
+          met_in = range->log().range().id;
+      }
+      if (met_in != 0) {
+        lane_.key_uses.AwaitWitnesses(Keep(to, request), met_in);
+        return false;
+      }
+    }
+    const auto behind = std::ranges::find_if(
+        ranges, [&](ServedRange* range) { return range->uses().MissesOverdueWrite(keys, to); });
+    if (behind != ranges.end()) (*behind)->uses().AwaitCommit(Keep(to, request));
+    return behind == ranges.end();
   }
 
-  template <class Steps>
-  bool HoldWrite(Requester to, const wire::Write& request, ServedRange& range,
-                 const Operation& first, const Steps& steps) {
-    using enum PauseGate::Use;
-    PauseGate& gate = lane_.pause_gate;
-    const PauseGate::Keys keys = PauseGate::KeysOf(first);
-    const bool is_leased = request.lease_period != lease::kNoLeasePeriod && !request.withdrawn;
-    if (gate.Passes(to, keys, is_leased ? kLeasedWrite : kWrite)) return false;
-    auto [size, resume] = KeepWrite(to, request, steps);
-    gate.Hold({to, size, std::move(resume), range.log().range().id, gate.Enter(keys)});
-    return true;
+  bool RefuseIfReserved(Requester to, std::span<ServedRange* const> ranges,
+                        const KeyUses::Keys& keys, KeyUses::Sender sender) {
+    const bool is_reserved = std::ranges::any_of(ranges, [&](ServedRange* range) {
+      return range->uses().IsReserved(keys, sender, located_at_);
+    });
+    if (is_reserved) lane_.server.Fail(to, Code::kRetry, "the keys wait for a long write");
+    return is_reserved;
   }
 
-  std::pair<size_t, Task> KeepWrite(Requester to, const wire::Write& request,
-                                    std::span<const Operation> /*steps*/) {
+  KeyUses::Held KeepWrite(Requester to, const wire::Write& request,
+                          std::span<const Operation> /*steps*/) {
     return Keep(to, request);
   }
 
   // It is not prepared again, or the writes behind it would pass.
-  std::pair<size_t, Task> KeepWrite(Requester to, const wire::Write& /*request*/,
-                                    const std::shared_ptr<LongWrite>& write) {
-    return {write->bytes.size() + write->operations.size() * sizeof(Operation), [this, to, write] {
-              if (lane_.server.IsOpen(to))
-                Submit(to, write->request, write->operations.front(), write);
+  KeyUses::Held KeepWrite(Requester to, const wire::Write& /*request*/,
+                          const std::shared_ptr<LongWrite>& write) {
+    return {to, write->bytes.size() + write->operations.size() * sizeof(Operation),
+            [this, to, write] {
+              if (lane_.server.IsOpen(to)) Submit(to, write->request, write);
             }};
   }
 
@@ -251,7 +289,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (const Status status = wire::Validate(operations_); !status.ok()) {
       return lane_.server.Fail(to, Code::kInvalid, status.message);
     }
-    Submit(to, request, operations_.front(), std::span<const Operation>(operations_));
+    Submit(to, request, std::span<const Operation>(operations_));
   }
 
   void HandleLong(Requester to, const wire::Write& request) {
@@ -265,43 +303,56 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       lane_.waiting_bytes -= write->bytes.size();
       if (!write->validity.ok())
         return lane_.server.Fail(to, Code::kInvalid, write->validity.message);
-      Submit(to, write->request, write->operations.front(), write);
+      Submit(to, write->request, write);
     }));
   }
 
   template <class Steps>
-  void Submit(Requester to, const wire::Write& request, const Operation& first,
-              const Steps& steps) {
-    ServedRange* served_range = Locate(to, request, {first.key});
-    if (served_range == nullptr) return;
-    if (!Sessions::Covers(request, served_range->log().range().replicas)) {
+  void Submit(Requester to, const wire::Write& request, const Steps& steps) {
+    ServedRange* range = Locate(to, request, {FirstOf(steps).key});
+    if (range == nullptr) return;
+    if (!Covers(request, range->log().range().replicas)) {
       if (!request.in_doubt) {
         return lane_.server.Fail(to, Code::kBusy,
                                  "the node is out of touch with most of the key's copies");
       }
       wire::Write withdrawn = request;
       withdrawn.withdrawn = true;
-      return Pass(*served_range, to, withdrawn, steps);
+      return Pass(*range, to, withdrawn, steps, /*place=*/nullptr);
     }
-    if (lane_.sessions.Admits(request)) {
-      if (HoldWrite(to, request, *served_range, first, steps)) return;
-      return Pass(*served_range, to, request, steps);
+    if (request.withdrawn) return Pass(*range, to, request, steps, /*place=*/nullptr);
+    KeyUses::Range& uses = range->uses();
+    const KeyUses::Keys keys = KeysOf(steps);
+    const KeyUses::Sender sender = KeyUses::SenderOf(request);
+    const bool has_due_time = sender != KeyUses::kNobody && AnyWrites(steps);
+    KeyUses::Place place = has_due_time ? uses.Enter(request, keys) : nullptr;
+    // One that will be refused is no use of its keys. Late writes would else refuse each other.
+    const bool is_new =
+        !uses.HasNoted(to) && uses.Judge(place) == KeyUses::Range::Verdict::kMayBeLogged;
+    if (is_new) {
+      if (RefuseIfReserved(to, {&range, 1}, keys, sender)) return;
+      to.noted = located_at_;
     }
-    auto [size, resume] = Keep(to, request);
-    lane_.sessions.Park(to, request, size, std::move(resume));
+    const bool meets = is_new && uses.Note(keys, sender, to.noted, place);
+    if (!meets && !lane_.key_uses.FollowsHeldWrite(request))
+      return Pass(*range, to, request, steps, std::move(place));
+    lane_.key_uses.HoldWrite(KeepWrite(to, request, steps), range->log().range().id, request,
+                             std::move(place), meets);
   }
 
   // The list has served its purpose, and a write that waits would keep it uncounted.
   template <class Steps>
-  static void Pass(ServedRange& range, Requester to, const wire::Write& request,
-                   const Steps& steps) {
-    if (request.unreached.empty()) return range.Serve(to, request, steps);
+  static void Pass(ServedRange& range, Requester to, const wire::Write& request, const Steps& steps,
+                   KeyUses::Place place) {
+    if (request.unreached.empty()) return range.Serve(to, request, steps, std::move(place));
     wire::Write bare = request;
     bare.unreached.clear();
-    range.Serve(to, bare, steps);
+    range.Serve(to, bare, steps, std::move(place));
   }
 
-  void Handle(Requester to, const wire::Extend& request) { lane_.sessions.Serve(to, request); }
+  void Handle(Requester to, const wire::Extend& /*request*/) {
+    lane_.server.Reply(to, wire::Extend::Reply{lane_.key_uses.clock().Read()});
+  }
   void Handle(Requester to, const wire::Vouch& request) { vouchers_.Serve(to, request); }
 
   bool RefuseIfLong(Requester to, std::string_view key, size_t size_max = kKeySizeMax) {
@@ -318,12 +369,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     ServedRange* range = Locate(to, request, {request.key});
     if (range == nullptr) return;
     if constexpr (std::same_as<Request, wire::Get>) {
-      if (request.at == wire::kLatest &&
-          HoldRead(to, request, *range, range->UseOfRead(request.key),
-                   PauseGate::KeysOf(request.key)))
+      if ((request.at == wire::kLatest || request.unchanged) &&
+          !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(request.key)))
         return;
     } else if constexpr (std::same_as<Request, wire::Hold>) {
-      if (!request.route_only && HoldRead(to, request, *range, range->UseOfRead())) return;
+      // A watch shows nothing but through the lookups that follow it.
+      if (!request.route_only && (request.freeze || !request.watch) &&
+          !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(request.keys.value)))
+        return;
     }
     range->Serve(to, request);
   }
@@ -340,11 +393,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     ServedRange* of_key = Locate(to, request, {request.key});
     if (of_key == nullptr) return;
     const std::vector<ServedRange*> ranges = ServedIn(interval);
-    if (!has_waited && request.freeze) {
-      auto use = PauseGate::Use::kRead;
-      for (ServedRange* range : ranges) use = std::max(use, range->UseOfRead());
-      if (HoldRead(to, request, *of_key, use)) return;
-    }
+    if (request.freeze && !Passes(to, request, ranges, KeyUses::Keys::Of(interval))) return;
     if (!has_waited && (request.freeze || request.stop.time != 0)) {
       std::vector<ServedRange*> behind = ranges;
       std::erase_if(behind, [&](ServedRange* range) {
@@ -441,7 +490,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     ServedRange* range = Locate(to, request, target);
     if (range == nullptr) return;
     const bool latest = request.at == wire::kLatest && request.snapshot == 0;
-    if (!latest || !HoldRead(to, request, *range, range->UseOfRead())) range->Serve(to, request);
+    if (!latest || Passes(to, request, {&range, 1}, KeyUses::Keys::Of(interval)))
+      range->Serve(to, request);
   }
 
   template <class Request>
@@ -519,7 +569,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     }
     if (!can_commit) return SplitIfAbleToCommit(to, key, request.reserved, parent->log().range());
     const wire::Take child{parent->Split(key, request.reserved), parent->log().epoch()};
-    ClaimFor(child).AwaitSplit(to, parent->log().floor().Inherited(lane_.loop.now()));
+    ClaimFor(child).AwaitSplit(to, parent->log().floor().Inherited(lane_.loop.now()),
+                               parent->uses().past());
     parent->log().AfterCommit([this, id = child.range.id](bool committed) {
       const auto claim = claims_.find(id);
       if (claim != claims_.end()) claim->second.Proceed(committed);
@@ -724,6 +775,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::vector<ServedRange*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
+  Instant located_at_;  // Read afresh for each request that finds its range.
   std::list<std::optional<CommitCheck>> split_checks_;
   LaneHolds lane_holds_{lane_, [this](RangeId id) {
                           const auto claim = claims_.find(id);

@@ -33,12 +33,13 @@ class Vouchers {
     if (!contact || asked < lane_.lease_holder.lease_periods().confirmed())
       return lane_.server.Reply(to, ReplyFor(asked, contact));
     // By then this contact is a round trip older, which would come off the proxy's lease.
-    lane_.pause_gate.Hold({to, kKiB, [=, this] { AwaitContact(to, asked, /*at_once=*/true); }});
+    lane_.key_uses.AwaitWitnesses(
+        {to, kKiB, [=, this] { AwaitContact(to, asked, /*at_once=*/true); }});
   }
 
   wire::Vouch::Reply ReplyFor(Instant asked, const std::optional<lease::Contact>& contact) const {
     if (!contact) return {};
-    const lease::Clock clock = lane_.sessions.clock();
+    const lease::Clock clock = lane_.key_uses.clock();
     return {.in_touch = true,
             .asked = clock.At(asked),
             .contact = clock.At(contact->at),

@@ -170,6 +170,7 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     return server_.Fail(to, Code::kDamaged, replica.failure());
   }
   reply.level = level;
+  if (reply.granted) reply.unused_for_us.value = replica.UnusedFor(context_.loop.ExactNow()) / 1us;
   // A Sync would first wait for the checkpoint, or see that the split drops no keys.
   if (const Contents* contents = replica.contents();
       request.wants_room && reply.granted && contents != nullptr && replica.durable() &&
@@ -280,6 +281,7 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
 void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
   auto done = [this, to, &replica](Code code, std::string_view detail) {
     if (code == Code::kOk) {
+      replica.NoteUse(context_.loop.ExactNow());
       server_.Reply(to, wire::Sync::Reply{replica.contents()->end(),
                                           Grant(replica, {.priority = wire::Priority::kErase})});
     } else if (code == Code::kElsewhere) {

@@ -116,8 +116,9 @@ Standing Replica::JudgeAbsence(const log::RangeState& state) const {
 }
 
 void Replica::Revoke() {
-  if (ticket_ != 0) node_.regions->Revoke(std::exchange(ticket_, 0));
+  if (ticket_ != 0) NoteUse(node_.regions->Revoke(std::exchange(ticket_, 0)));
   inbox_.Revoke();
+  NoteUse(inbox_.used_at());
 }
 
 void Replica::Promise(Epoch epoch) {

@@ -70,6 +70,12 @@ class Replica {
   }
 
   wire::Fence::Reply Fence(const wire::Fence& fence);
+  // An owner may have counted on this copy then, to commit a write or to confirm a read.
+  void NoteUse(Instant time) { used_at_ = std::max(used_at_, time); }
+  // Just after a fence. 0 if it has seen no use since the node's start, as it may have before.
+  Duration UnusedFor(Instant now) const {
+    return used_at_ == Instant::min() ? 0ns : std::max(now - used_at_, 0ns);
+  }
   // For a failed replica that the owner has replaced. It gives up what only the
   // journal holds, and so counts as having lost writes from the next start on.
   void GiveUp(const wire::Fence& fence);
@@ -279,6 +285,7 @@ class Replica {
   // The epoch and the serial of the last fence that was granted with one.
   std::pair<Epoch, uint64_t> last_fence_;
   pool::Handle ticket_ = 0;
+  Instant used_at_ = Instant::min();
   bool in_take_over_ = false;  // The ticket is a take-over's, and has asked for no size yet.
   std::string failure_;
   std::string removal_mark_;

@@ -45,17 +45,21 @@ class RegionTable final : public Regions {
     return slot.handle;
   }
 
-  void Revoke(Handle handle) override {
+  Instant Revoke(Handle handle) override {
     Slot* slot = Find(handle);
-    if (slot == nullptr) return;
+    if (slot == nullptr) return Instant::min();
     std::shared_ptr<Region> region;  // Destroyed outside the locks.
     {
       const std::lock_guard lock(slot->mutex);
-      if (!slot->Holds(handle)) return;
+      if (!slot->Holds(handle)) return Instant::min();
       region = std::move(slot->region);
     }
-    const std::lock_guard lock(mutex_);
-    free_.push_back(IndexOf(handle));
+    {
+      const std::lock_guard lock(mutex_);
+      free_.push_back(IndexOf(handle));
+    }
+    const std::lock_guard against_other_handles(region->verb_mutex);
+    return region->used_at;
   }
 
   void Prefetch(std::span<const Target> targets) override {

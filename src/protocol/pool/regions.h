@@ -30,6 +30,7 @@ struct alignas(64) Region {
 
   // Held by Regions::Access(), because a region may be registered under several handles.
   std::mutex verb_mutex;
+  Instant used_at = Instant::min();  // By the last verb.
 };
 
 // The regions of one memory node. Thread-safe.
@@ -42,7 +43,8 @@ class Regions {
   virtual Handle Register(std::shared_ptr<Region> region) = 0;
   // Once this returns, no verb on the handle is under way or will succeed. Revoking a dead handle
   // does nothing. Must not be called from inside Access() or `on_append` of the same region.
-  virtual void Revoke(Handle handle) = 0;
+  // Returns the region's `used_at`, or Instant::min() for a dead handle.
+  virtual Instant Revoke(Handle handle) = 0;
 
   struct Target {
     Handle handle = 0;

@@ -81,7 +81,7 @@ TEST(Regions, NoWriteLandsAfterARevocation) {
       for (;; confirmed += record.size()) {
         Buffer result;
         const std::string verb = Encoded(Verb::kWrite, Fixed64(handle), confirmed, record);
-        ExecuteBatch(*regions, Encoded(kVerbFormatVersion, verb, false), result);
+        ExecuteBatch(*regions, Encoded(kVerbFormatVersion, verb, false), Instant(), result);
         if (!result.empty()) return;
       }
     });

@@ -1,5 +1,6 @@
 #include "protocol/pool/verb_batch.h"
 
+#include <algorithm>
 #include <array>
 
 #include "common/base/codec.h"
@@ -50,8 +51,8 @@ bool Parse(Reader& batch, Request& request) {
 
 class Execution {
  public:
-  Execution(Regions& regions, std::string_view batch, Buffer& results)
-      : regions_(regions), batch_(batch), results_(results) {}
+  Execution(Regions& regions, std::string_view batch, Instant now, Buffer& results)
+      : regions_(regions), batch_(batch), now_(now), results_(results) {}
 
   bool Run() {
     while (!batch_.done()) {
@@ -150,7 +151,11 @@ class Execution {
   template <class Body>
   void Access(Handle handle, Body verb) {
     bool in_bounds = false;
-    if (!regions_.Access(handle, [&](Region& region) { in_bounds = verb(region); })) {
+    const auto use = [&](Region& region) {
+      region.used_at = std::max(region.used_at, now_);
+      in_bounds = verb(region);
+    };
+    if (!regions_.Access(handle, use)) {
       List(VerbStatus::kRevoked);
     } else if (!in_bounds) {
       List(VerbStatus::kOutOfBounds);
@@ -159,6 +164,7 @@ class Execution {
 
   Regions& regions_;
   Reader batch_;
+  const Instant now_;
   Buffer& results_;
   size_t verb_count_ = 0;
   size_t executed_count_ = 0;
@@ -168,12 +174,12 @@ class Execution {
 
 }  // namespace
 
-BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Buffer& results) {
+BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Instant now, Buffer& results) {
   uint8_t version = 0;
   std::string_view batch;
   bool flushes = false;
   if (!Decode(frame, version, batch, flushes) || version != kVerbFormatVersion ||
-      !Execution(regions, batch, results).Run()) {
+      !Execution(regions, batch, now, results).Run()) {
     return BatchOutcome::kMalformed;
   }
   return flushes ? BatchOutcome::kAwaitsDisk : BatchOutcome::kDone;

@@ -13,7 +13,8 @@ enum class BatchOutcome : uint8_t {
   kMalformed,   // The verbs before the flaw have been executed.
 };
 
-// Executes a batch's verbs in order, and lists those that failed or found something.
-BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Buffer& results);
+// Executes a batch's verbs in order, and lists those that failed or found something. `now` must
+// have been read after the batch came.
+BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Instant now, Buffer& results);
 
 }  // namespace weir::pool

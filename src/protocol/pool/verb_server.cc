@@ -153,7 +153,7 @@ class Connection final : rpc::Channel::Receiver {
     context_.loop.CountRequest(batch.size() / kRequestSize);
     BatchOutcome outcome = {};
     replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
-      outcome = ExecuteBatch(context_.regions, batch, results);
+      outcome = ExecuteBatch(context_.regions, batch, context_.loop.ExactNow(), results);
       const Duration patience =
           std::min(kDiskWaitTurnCount * context_.loop.spacing(), kDiskWaitMax);
       return outcome == BatchOutcome::kAwaitsDisk ? patience : 0ns;

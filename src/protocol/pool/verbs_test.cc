@@ -355,7 +355,7 @@ TEST_F(Verbs, MutatedBatchesStayInsideTheirRegion) {
     for (int i = 0; i < 2; ++i) verbs[random() % verbs.size()] = static_cast<char>(random());
     Buffer results;
     const BatchOutcome outcome =
-        ExecuteBatch(*regions_, Encoded(kVerbFormatVersion, verbs, true), results);
+        ExecuteBatch(*regions_, Encoded(kVerbFormatVersion, verbs, true), Instant(), results);
     malformed_count += outcome == BatchOutcome::kMalformed;
     ASSERT_LT(results.size(), 2 * 4096);
   }

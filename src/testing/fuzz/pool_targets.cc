@@ -43,7 +43,7 @@ void RunVerbs(std::string_view input) {
   Pool pool;
   Buffer results;
   pool::ExecuteBatch(*pool.regions, Exact(Encoded(pool::kVerbFormatVersion, input, true)).view(),
-                     results);
+                     Instant(), results);
   WEIR_CHECK(results.size() <= input.size() * Pool::kSize);
   if (input.find(Pool::kFiller) == std::string_view::npos) {
     WEIR_CHECK(results.view().find(std::string(Pool::kSize / 4, Pool::kFiller)) ==

@@ -39,9 +39,8 @@ void LaneHolds::Serve(rpc::ReplyTo to, const wire::HoldLane& request, const Serv
       .id = lane_.loop.Random(), .expiry = lane_.loop.now() + wire::Hold::kLengthMax, .size = size};
   for (ServedRange* range : ranges) {
     wire::HeldPart part;
-    if (const std::optional<uint64_t> own = range->Freeze(request.stop, part)) {
-      hold.ranges.push_back({range->log().range().id, *own, std::move(part)});
-    }
+    const uint64_t own = range->Freeze(request.stop, part);
+    hold.ranges.push_back({range->log().range().id, own, std::move(part)});
   }
   reply.hold = hold.id;
   holds_.push_back(std::move(hold));

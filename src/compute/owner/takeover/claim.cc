@@ -122,7 +122,10 @@ void Claim::HearOfEpoch(Epoch epoch) {
   if (served_range_ && epoch > served_range_->log().epoch()) served_range_->log().NextRound();
 }
 
-void Claim::AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor) {
+void Claim::AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor,
+                       const KeyUses::Past& parents_past) {
+  past_ = parents_past;
+  past_epoch_ = take_.epoch;
   parents_floor_ = parents_floor;
   parents_epoch_ = take_.epoch;
   takers_.Add(0, to);
@@ -165,16 +168,21 @@ void Claim::Adopt(Adoption adoption) {
   // the floor, and the range for that repair.
   if (adoption.recovery_order) adoption.floor = Floor::WithoutReaders(lane_.loop.now());
   if (!adoption.floor) adoption.floor = Floor::After(adoption.state.history, lane_.loop.now());
+  if (adoption.recovery_order || adoption.state.history.epoch() != past_epoch_) {
+    past_ = {};
+    past_.NoteOtherOwner(adoption.used_until, lane_.loop.ExactNow());
+  }
   const JoinPayload* join_payload = host_.JoinPayloadFor(adoption.state);
   if (join_payload != nullptr && adoption.epoch > join_payload->sealed &&
       !adoption.recovery_order && adoption.state.sealed == 0) {
     adoption.join = join_payload->record();
+    past_.NoteOtherOwner(join_payload->served_until, lane_.loop.ExactNow());
   }
   ordered_ = adoption.recovery_order.has_value();
   adoption.sole_copy = ordered_ && take_.sole_copy;
   take_ = {adoption.state.range, adoption.epoch};
   served_range_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this),
-                        std::move(adoption));
+                        std::move(adoption), past_);
   joiner_.emplace(lane_, reads_.scans, served_range_->log(), served_range_->time().clocks(), host_,
                   static_cast<Joiner::Listener&>(*this));
   if (joiner_->sealed()) host_.OnSealed(*this);
@@ -293,6 +301,8 @@ void Claim::DropServedRange() {
   joiner_.reset();
   splitting_at_.reset();
   take_.range = served_range_->log().range();
+  past_ = served_range_->uses().past();
+  past_epoch_ = served_range_->log().epoch();
   served_range_->Abort();
   served_range_.reset();
   served_range_lifetime_.Renew();

@@ -44,7 +44,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // Stops serving if a recovery has given these keys to other replicas. Its own may never say so.
   void HeedRecovery();
   // For a split's upper part: answers `to` like Take(), and waits for Proceed().
-  void AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor);
+  void AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor, const KeyUses::Past& parents_past);
   void Proceed(bool split_committed);
 
   void Join(rpc::ReplyTo to) { joiner_->Try(to); }
@@ -116,6 +116,9 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // Starting anew at each split, the floor of a range that splits often would never rise.
   std::optional<Floor> parents_floor_;
   Epoch parents_epoch_ = 0;
+  // The uses of its keys up to the end of that epoch, if this lane served them in it.
+  KeyUses::Past past_;
+  std::optional<Epoch> past_epoch_;
   std::optional<Takeover> takeover_;
   std::optional<Instant> takeover_began_;  // The first, since the claim last served.
   std::optional<ServedRange> served_range_;

@@ -119,6 +119,7 @@ void Joiner::Seal(rpc::ReplyTo to, UnixMs now) {
     return lane_.server.Fail(to, Code::kRetry, "the time of the range below is ahead");
   }
   seals.Add();
+  sealed_by_ = lane_.loop.ExactNow();
   cleared_in_ = lower->epoch();
   log_.Append(log::Kind::kSeal, log::Seal{});
   log_.MarkUrgent();
@@ -176,7 +177,8 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        state.range.id,
                        state.position(),
                        state.feed,
-                       state.level};
+                       state.level,
+                       sealed_by_};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });

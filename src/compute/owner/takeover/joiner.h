@@ -27,6 +27,7 @@ struct JoinPayload {
   Position position = 0;
   log::FeedState feed;
   uint32_t level = kFirstLevel;
+  Instant served_until;
 };
 
 inline bool MayBeSealed(const log::RangeState& state) {
@@ -110,6 +111,7 @@ class Joiner {
   ReplicaClocks& clocks_;
   Neighbours& neighbours_;
   Listener& listener_;
+  Instant sealed_by_ = lane_.loop.ExactNow();  // If it is sealed at all.
   bool stepping_ = false;
   std::optional<AgreementCheck> agreement_;
   std::optional<AgreedRows> sealed_rows_;

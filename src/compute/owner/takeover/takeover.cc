@@ -40,6 +40,12 @@ bool IsLaterThan(Epoch planned, const wire::Fence::Reply& reply) {
   return std::max(reply.history.epoch(), removal_mark.epoch) > planned;
 }
 
+// Less what the two clocks may differ in pace.
+Duration UnusedFor(const wire::Fence::Reply& reply) {
+  constexpr uint64_t kUsMax = std::chrono::years(1) / 1us;
+  return static_cast<int64_t>(std::min(reply.unused_for_us.value, kUsMax)) * 999ns;
+}
+
 // Replicas would reject a damaged one, in every attempt anew.
 bool HasIntactTail(RangeId range, const wire::Fence::Reply& reply) {
   log::Point end = reply.tail_start;
@@ -242,6 +248,7 @@ void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
       reply.standing,        reply.forgotten,   reply.continuity,       reply.history.rank(),
       state->range.replicas, state->identities, reply.previous_promise, state->swapping};
   fenced_[node] = reply;
+  used_until_ = std::max(used_until_, lane_.loop.ExactNow() - UnusedFor(reply));
   if (!empty) logs_[node] = *std::move(state);
   if (take_.accept_loss) return;
   evidence_.committed =
@@ -492,6 +499,9 @@ void Takeover::Adopt(const quorum::Verdict& verdict) {
                     .state = std::move(logs_.at(verdict.best)),
                     .commit = fenced_.at(verdict.best).applied,
                     .voters = verdict.voters};
+  // Each answer needed a majority, and so one of these.
+  const bool most_vote = !take_.accept_loss && verdict.kind == Kind::kVoters;
+  adoption.used_until = most_vote ? used_until_ : lane_.loop.ExactNow();
   WEIR_CHECK(adoption.state.history.epoch() < epoch_);
   WEIR_CHECK(adoption.commit <= adoption.state.position());
   // One that is short of room must keep what it has for the start record. A Sync finds more.

@@ -36,6 +36,7 @@ struct Adoption {
   std::optional<Descriptor> recovery_order;
   std::optional<log::Join> join;  // To follow the start record.
   std::optional<Floor> floor;     // The last owner's, if it is known.
+  Instant used_until;             // No request that an earlier owner has answered came later.
   bool sole_copy = false;         // As in wire::Take.
 };
 
@@ -131,6 +132,7 @@ class Takeover {
   Epoch epoch_ = 0;
   quorum::Evidence evidence_;
   std::map<std::string, wire::Fence::Reply> fenced_;
+  Instant used_until_ = Instant::min();  // By any replica that has answered.
   FenceReceivers receivers_;
   std::map<std::string, log::RangeState> logs_;  // Without their retry tables.
   std::optional<log::RemovalMark> joined_;       // The latest final one.

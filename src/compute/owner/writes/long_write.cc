@@ -14,6 +14,9 @@ void Examine(LongWrite& write) {
   write.validity = decoded ? wire::Validate(write.operations)
                            : Status{Status::Code::kInvalid, "the write is malformed"};
   if (!write.validity.ok()) return;
+  const auto [lowest, highest] = std::ranges::minmax_element(write.operations, {}, &Operation::key);
+  write.keys = {KeySpan::Through(lowest->key, highest->key)};
+  write.writes = std::ranges::any_of(write.operations, wire::Writes);
   write.puts = wire::HasPut(write.operations);
   write.uses_watches = std::ranges::any_of(write.operations, UsesWatch);
   write.sets_deadlines = std::ranges::any_of(write.operations, wire::SetsDeadline);

@@ -20,6 +20,9 @@ struct LongWrite {
   wire::Write request;
   Status validity;
   std::vector<Operation> operations;
+  // It counts as a use of all keys between its own, as they would fill the slots.
+  std::optional<KeyUses::Keys> keys;
+  bool writes = false;
   bool puts = false;
   bool sets_deadlines = false;
   bool uses_watches = false;  // Those are the lane's, so it must be evaluated there.

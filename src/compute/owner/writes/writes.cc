@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/base/check.h"
 #include "common/base/counter.h"
 #include "protocol/wire/operations.h"
 
@@ -43,6 +44,8 @@ constexpr ptrdiff_t kPlainNumberCount = 256;
 
 Counter logged("weir_owner_writes_total", "Writes appended to a log");
 Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
+Counter late("weir_owner_writes_past_deadline_total",
+             "Write attempts turned down because they may have come too late");
 Counter refusals_logged("weir_owner_refusals_logged_total",
                         "Writes in doubt that were refused for good");
 
@@ -90,8 +93,11 @@ bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& reques
 }  // namespace
 
 Writes::Waiting::Waiting(Requester reply_to, const wire::Write& attempt,
-                         std::span<const Operation> steps)
-    : to(reply_to), request(attempt), steps_(steps.begin(), steps.end()) {
+                         std::span<const Operation> steps, KeyUses::Place its_place)
+    : to(reply_to),
+      request(attempt),
+      place(std::move(its_place)),
+      steps_(steps.begin(), steps.end()) {
   bytes_.Append(attempt.operations);
   request.operations = bytes_.view();
   for (Operation& step : steps_) {
@@ -102,14 +108,20 @@ Writes::Waiting::Waiting(Requester reply_to, const wire::Write& attempt,
   }
 }
 
-Writes::Waiting::Waiting(Requester reply_to, std::shared_ptr<LongWrite> write)
-    : to(reply_to), request(write->request), long_write(std::move(write)) {}
+Writes::Waiting::Waiting(Requester reply_to, std::shared_ptr<LongWrite> write,
+                         KeyUses::Place its_place)
+    : to(reply_to),
+      request(write->request),
+      long_write(std::move(write)),
+      place(std::move(its_place)) {}
 
-Writes::Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups)
+Writes::Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups,
+               KeyUses::Range& uses)
     : lane_(lane),
       log_(log),
       time_(time),
       lookups_(lookups),
+      uses_(uses),
       admission_(lane, log),
       uncommitted_(
           lane.loop, Replicator::kPatience,
@@ -120,32 +132,29 @@ Writes::Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>
   CountResults();
 }
 
-void Writes::Submit(Requester to, const wire::Write& request,
-                    std::span<const Operation> operations) {
+void Writes::Submit(Requester to, const wire::Write& request, std::span<const Operation> operations,
+                    KeyUses::Place place) {
   if (AnswerIfLogged(to, request)) return;
   if (request.withdrawn) return LogRefusal(Waiting(to, request, operations));
+  if (RefuseIfLate(to, request, operations, place)) return;
   const Admission::Applicant applicant = ApplicantFor(request, operations);
   if (!request.in_doubt && admission_.Sheds(applicant)) return Refuse(to, Refusal::kBacklog);
-  if (admission_.Passes(applicant)) return Admit(to, request, operations);
-  if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, request, operations));
+  if (admission_.Passes(applicant)) return Admit(to, request, operations, std::move(place));
+  if (HasRoomToWait(to, request))
+    AwaitAdmission(applicant, Waiting(to, request, operations, std::move(place)));
 }
 
 void Writes::Submit(Requester to, const wire::Write& request,
-                    const std::shared_ptr<LongWrite>& write) {
+                    const std::shared_ptr<LongWrite>& write, KeyUses::Place place) {
   if (AnswerIfLogged(to, request)) return;
-  if (request.withdrawn) return LogRefusal(Waiting(to, write));
+  if (request.withdrawn) return LogRefusal(Waiting(to, write, nullptr));
+  if (RefuseIfLate(to, request, write->operations, place)) return;
   const auto applicant = admission_.ApplicantOf(PartyOf(request), kKiB, write->puts);
-  if (admission_.Passes(applicant)) return Queue(Waiting(to, write));
-  if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, write));
-}
-
-void Writes::TakePlace(Waiting& write) {
-  if (write.request.lease_period == lease::kNoLeasePeriod) return;
-  write.place = lane_.pause_gate.Enter(PauseGate::KeysOf(write.steps().front()));
+  if (admission_.Passes(applicant)) return Queue(Waiting(to, write, std::move(place)));
+  if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, write, std::move(place)));
 }
 
 void Writes::AwaitAdmission(const Admission::Applicant& applicant, Waiting write) {
-  TakePlace(write);
   admission_.Wait(applicant, [this, write = std::move(write)](Code code, Refusal why) mutable {
     EndWait(write.request);
     if (!lane_.server.IsOpen(write.to)) return;
@@ -153,7 +162,7 @@ void Writes::AwaitAdmission(const Admission::Applicant& applicant, Waiting write
     if (AnswerIfLogged(write.to, write.request)) return;
     if (code == Code::kBusy) return TurnAway(write, code, why);
     if (write.long_write) return Queue(std::move(write));
-    Admit(write.to, write.request, write.steps());
+    Admit(write.to, write.request, write.steps(), std::move(write.place));
   });
 }
 
@@ -181,7 +190,6 @@ bool Writes::NeedsClocks(const Waiting& write) const {
 
 void Writes::OnProgress() {
   recent_keys_.OnCommit(log_.commit());
-  senders_.OnCommit(log_.commit());
   std::optional<Instant> newest;
   uncommitted_.Release(log_.commit(), [&](const Acknowledgment& write) {
     Answer(write.to, write.outcomes);
@@ -257,24 +265,36 @@ bool Writes::RefuseIfOutOfPlace(Requester to, const wire::Write& request,
   return true;
 }
 
-// Nothing that waits may come between this and Log().
-bool Writes::RefuseIfFenced(Requester to, const wire::Write& request) {
-  if (lane_.sessions.IsLive(request)) return false;
-  lane_.sessions.Refuse(to);
+// Nothing that waits may come between the last such check and Log(). An earlier one only saves
+// work.
+bool Writes::RefuseIfLate(Requester to, const wire::Write& request,
+                          std::span<const Operation> operations, const KeyUses::Place& place) {
+  using enum KeyUses::Range::Verdict;
+  const KeyUses::Range::Verdict verdict = uses_.Judge(place);
+  if (verdict == kMayBeLogged) return false;
+  late.Add();
+  if (verdict == kOtherClock) {
+    lane_.server.Fail(to, Code::kRetry, "the write's deadline is not by its owner's clock");
+    return true;
+  }
+  if (request.insists.value) uses_.Reserve(place);
+  request.in_doubt ? LogRefusal(Waiting(to, request, operations.first(1)))
+                   : Refuse(to, Refusal::kOvertaken);
   return true;
 }
 
-void Writes::Admit(Requester to, const wire::Write& request,
-                   std::span<const Operation> operations) {
+void Writes::Admit(Requester to, const wire::Write& request, std::span<const Operation> operations,
+                   KeyUses::Place place) {
   const std::string_view key = operations.front().key;
   const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (std::ranges::all_of(operations, wire::IsBlind) &&
       std::ranges::none_of(operations, wire::SetsDeadline) &&
       (group == groups_.end() || MayPass(group->second, request, operations))) {
-    if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
-    return Log(to, request, MutationsOf(operations), "");
+    if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfLate(to, request, operations, place))
+      return;
+    return Log(to, request, MutationsOf(operations), "", std::move(place));
   }
-  Queue(Waiting(to, request, operations));
+  Queue(Waiting(to, request, operations, std::move(place)));
 }
 
 // The writes behind the long one have yet to read, so they will see this one.
@@ -289,7 +309,6 @@ bool Writes::MayPass(Group& group, const wire::Write& request,
 
 void Writes::Queue(Waiting write) {
   if (!HasRoomToWait(write.to, write.request)) return;
-  TakePlace(write);
   write.queued = lane_.clocks.Now();
   if (NeedsClocks(write)) time_.clocks().AskSince(write.queued);
   const auto [group, is_new] = groups_.try_emplace(Hash(GroupOf(write.steps().front().key)));
@@ -322,12 +341,23 @@ void Writes::LogRefusal(const Waiting& write) {
             RefuseIfOutOfPlace(write.to, write.request, write.steps(), /*as_refusal=*/true))
           return;
         refusals_logged.Add();
-        Log(write.to, write.request, {}, wire::kRefusedOutcomes);
+        Log(write.to, write.request, {}, wire::kRefusedOutcomes, /*place=*/nullptr);
       });
 }
 
+// A pause may be found on another thread at any time, so the write's clock may have ended already.
+void Writes::CheckMayLand(const wire::Write& request, std::string_view key,
+                          const KeyUses::Place& place) const {
+  WEIR_CHECK(!request.withdrawn);
+  WEIR_CHECK(log_.state().sealed == 0);
+  WEIR_CHECK(log_.range().bounds.Contains(key));
+  WEIR_CHECK((place != nullptr) == (request.lease_period != lease::kNoLeasePeriod));
+  WEIR_CHECK(uses_.Judge(place) != KeyUses::Range::Verdict::kOvertaken);
+}
+
 void Writes::Log(Requester to, const wire::Write& request, std::span<const log::Mutation> mutations,
-                 std::string_view outcomes) {
+                 std::string_view outcomes, KeyUses::Place place) {
+  if (!mutations.empty()) CheckMayLand(request, mutations.front().key, place);
   log_.AppendWrite({request.client, request.number, request.floor_distance, outcomes,
                     static_cast<uint32_t>(mutations.size())},
                    mutations);
@@ -339,7 +369,7 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
     counters_.OnWrite(mutation.key);
     if (mutation.deadline != 0) time_.OnDeadlineLogged(mutation.deadline);
   }
-  if (!mutations.empty()) senders_.Add(request, log_.appended());
+  if (!mutations.empty()) uses_.OnLogged(std::move(place), log_.appended());
   if (outcomes.size() > Quota::kSmallSize) {
     lane_.on_large_outcomes(log_.range().id, log_.retries().bytes());
   }
@@ -351,8 +381,9 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
 
 // Keys are known here by their hashes, so all count as written. Open batches have read theirs, or
 // will read them, from before the clear.
-void Writes::LogClear(const Waiting& write, const Effect& effect) {
+void Writes::LogClear(Waiting& write, const Effect& effect) {
   const wire::Write& request = write.request;
+  CheckMayLand(request, effect.cleared->start, write.place);
   const std::string_view outcomes = effect.outcomes.view();
   log_.Append(log::Kind::kClear,
               log::Clear{{request.client, request.number, request.floor_distance, outcomes},
@@ -371,7 +402,7 @@ void Writes::LogClear(const Waiting& write, const Effect& effect) {
       if (effect.cleared->Contains(entry.key())) entry.Set(std::nullopt);
     }
   }
-  senders_.Add(request, cleared_at_);
+  uses_.OnLogged(std::move(write.place), cleared_at_);
   logged.Add();
   Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
@@ -547,7 +578,8 @@ void Writes::FinishBatch(Groups::iterator group) {
       } else if (batch.failure != Code::kOk) {
         TurnAway(write, batch.failure, batch.why);
       } else if (!RefuseIfOutOfPlace(write.to, write.request, write.steps()) &&
-                 !RefuseIfFenced(write.to, write.request) && !Decide(group)) {
+                 !RefuseIfLate(write.to, write.request, write.steps(), write.place) &&
+                 !Decide(group)) {
         return;
       }
     }
@@ -571,7 +603,7 @@ void Writes::FinishBatch(Groups::iterator group) {
 
 bool Writes::Decide(Groups::iterator group) {
   Group& batch = group->second;
-  const Waiting& write = batch.queue.items()[batch.decided_count];
+  Waiting& write = batch.queue.items()[batch.decided_count];
   LongWrite* const long_write = write.long_write.get();
   const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
   const UnixMs logged_time = log_.state().time;
@@ -642,7 +674,8 @@ bool Writes::Decide(Groups::iterator group) {
   // An effect from the worker may hold only at an earlier time.
   if (now.earliest < effect.pending) time_.KeepKnown(now);
   effect.cleared ? LogClear(write, effect)
-                 : Log(write.to, write.request, effect.mutations, effect.outcomes.view());
+                 : Log(write.to, write.request, effect.mutations, effect.outcomes.view(),
+                       std::move(write.place));
   CountResults();
   if (long_write == nullptr) Remember(effect, write.steps(), batch.values());
   if (is_paced) CountUnforeseen(size - std::min(size, CostOf(write.request)));

@@ -16,7 +16,6 @@
 #include "compute/owner/writes/counter_cache.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/long_write.h"
-#include "compute/owner/writes/senders.h"
 #include "compute/owner/writes/transaction.h"
 
 namespace weir::owner {
@@ -32,27 +31,30 @@ namespace weir::owner {
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
  public:
-  Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups);
+  Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups,
+         KeyUses::Range& uses);
   ~Writes() { lane_.waiting_bytes -= waiting_bytes_; }
 
   // The operations are the request's, decoded and valid.
-  void Submit(Requester to, const wire::Write& request, std::span<const Operation> operations);
-  void Submit(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write);
+  void Submit(Requester to, const wire::Write& request, std::span<const Operation> operations,
+              KeyUses::Place place);
+  void Submit(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write,
+              KeyUses::Place place);
   // Answers what has committed, and admits what there is room for.
   void OnProgress();
   // Answers all that is waiting, as the range is lost.
   void Abort();
 
   RecentKeys& recent_keys() { return recent_keys_; }
-  Senders& senders() { return senders_; }
   Watches& watches() { return watches_; }
 
  private:
   // An attempt that outlives the frame it came in.
   class Waiting {
    public:
-    Waiting(Requester reply_to, const wire::Write& attempt, std::span<const Operation> steps);
-    Waiting(Requester reply_to, std::shared_ptr<LongWrite> write);
+    Waiting(Requester reply_to, const wire::Write& attempt, std::span<const Operation> steps,
+            KeyUses::Place its_place = nullptr);
+    Waiting(Requester reply_to, std::shared_ptr<LongWrite> write, KeyUses::Place its_place);
 
     std::span<const Operation> steps() const {
       if (long_write) return long_write->operations;
@@ -63,7 +65,7 @@ class Writes {
     wire::Write request;
     std::shared_ptr<LongWrite> long_write;
     Moment queued;
-    PauseGate::Place place;
+    KeyUses::Place place;
 
    private:
     absl::InlinedVector<Operation, 1> steps_;
@@ -99,13 +101,14 @@ class Writes {
   bool AnswerIfLogged(Requester to, const wire::Write& request);
   bool RefuseIfOutOfPlace(Requester to, const wire::Write& request,
                           std::span<const Operation> operations, bool as_refusal = false);
-  bool RefuseIfFenced(Requester to, const wire::Write& request);
+  bool RefuseIfLate(Requester to, const wire::Write& request, std::span<const Operation> operations,
+                    const KeyUses::Place& place);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   bool NeedsClocks(const Waiting& write) const;
-  void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations);
-  void TakePlace(Waiting& write);
+  void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations,
+             KeyUses::Place place);
   void AwaitAdmission(const Admission::Applicant& applicant, Waiting write);
   bool MayPass(Group& group, const wire::Write& request, std::span<const Operation> operations);
   bool AwaitsPredecessor(const wire::Write& request) const;
@@ -113,9 +116,11 @@ class Writes {
   void TurnAway(const Waiting& write, rpc::Code code, Refusal why);
   void Fail(const Waiting& write, rpc::Code code, std::string_view detail);
   void LogRefusal(const Waiting& write);
+  void CheckMayLand(const wire::Write& request, std::string_view key,
+                    const KeyUses::Place& place) const;
   void Log(Requester to, const wire::Write& request, std::span<const log::Mutation> mutations,
-           std::string_view outcomes);
-  void LogClear(const Waiting& write, const Effect& effect);
+           std::string_view outcomes, KeyUses::Place place);
+  void LogClear(Waiting& write, const Effect& effect);
   void Acknowledge(Requester to, std::string_view outcomes);
   void Answer(Requester to, std::string_view outcomes);
   void Refuse(Requester to, Refusal why);
@@ -144,10 +149,10 @@ class Writes {
   Replicator& log_;
   RangeTime& time_;
   Reads<wire::Lookup>& lookups_;
+  KeyUses::Range& uses_;
   Admission admission_;
   WaitQueue<Acknowledgment> uncommitted_;
   RecentKeys recent_keys_;
-  Senders senders_{lane_.loop, lane_.sessions};
   Watches watches_;
   CounterCache counters_;
   ClearLimit clear_limit_;

@@ -145,7 +145,7 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
     drained_ = filled;
     const wire::Segment& segment = segments_.front().segment;
     if (!moved_on && filled < (segment.single ? 1 : segment.size)) return;
-    node_.regions->Revoke(segment.handle);
+    Revoke(segment);
     segments_.pop_front();
     drained_ = 0;
   }
@@ -162,7 +162,11 @@ void Inbox::Peek(absl::FunctionRef<void(std::string_view)> visit) const {
 void Inbox::Revoke() {
   // Newest first, so that no WRITE can land after one before it has failed.
   std::for_each(segments_.rbegin(), segments_.rend(),
-                [&](const Granted& granted) { node_.regions->Revoke(granted.segment.handle); });
+                [&](const Granted& granted) { Revoke(granted.segment); });
+}
+
+void Inbox::Revoke(const wire::Segment& segment) {
+  used_at_ = std::max(used_at_, node_.regions->Revoke(segment.handle));
 }
 
 void Inbox::Clear() {

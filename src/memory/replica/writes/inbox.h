@@ -43,6 +43,8 @@ class Inbox {
 
   // No more can arrive in the segments granted so far. What has arrived can still be drained.
   void Revoke();
+  // Of the last verb on a segment that has been revoked.
+  Instant used_at() const { return used_at_; }
   // Requires Revoke().
   void Clear();
 
@@ -56,6 +58,7 @@ class Inbox {
   };
 
   bool Accept(std::string_view records);
+  void Revoke(const wire::Segment& segment);
   bool IndexesOverflow() const;
   GrantPacer::Strain Strain(uint64_t unflushed_bytes) const;
   size_t OrdinarySize(size_t size_wanted) const;
@@ -72,6 +75,7 @@ class Inbox {
   GrantPacer pacer_;
   std::deque<Granted> segments_;
   uint64_t granted_count_ = 0;
+  Instant used_at_ = Instant::min();
   size_t drained_ = 0;  // Of the first segment.
 };
 

@@ -242,6 +242,13 @@ class Search {
     });
   }
 
+  bool ShutsOut(size_t index) const {
+    for (size_t i = parts_[kHead].next; i != index; i = parts_[i].next) {
+      if (parts_[i].call->MustPrecede(*parts_[index].call)) return true;
+    }
+    return false;
+  }
+
   // Places the part next, and gives up the unknown writes that could only have come before it.
   bool Place(size_t index, State state) {
     const Part& part = parts_[index];
@@ -301,10 +308,12 @@ class Search {
       fewest_left_ = left_;
       stuck_on_ = candidates;
     }
-    // A read that fits now can do no harm now, so there is nothing else to try.
+    // A read that fits now, and shuts no write out, can do no harm now. So
+    // there is nothing else to try.
     for (const size_t index : candidates) {
       State same = state;
-      if (OnlyReads(parts_[index]) && Apply(parts_[index], same)) return Place(index, state);
+      if (OnlyReads(parts_[index]) && Apply(parts_[index], same) && !ShutsOut(index))
+        return Place(index, state);
     }
     std::ranges::sort(candidates, {},
                       [this](size_t i) { return std::pair(parts_[i].call->ended, i); });

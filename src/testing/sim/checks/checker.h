@@ -14,7 +14,7 @@ namespace weir::sim {
 //  - has every call that is done, no refused one, and each unknown one at most once;
 //  - has a call before all that began after it was done;
 //  - has one client's writes to a key in the order in which they began;
-//  - has no write after one that began once the former's client had been fenced.
+//  - has no write after a read or a write of its key that began once it had been given up.
 absl::Status CheckGroups(const History& history);
 
 // Whether reads of several groups each saw one instant, and agree on the order of the writes.

@@ -53,6 +53,18 @@ TEST(Checker, AFencedWriteLandsBeforeLaterWritesOrNever) {
   }
 }
 
+TEST(Checker, NorDoesItLandAfterAReadThatMissedIt) {
+  const auto complaint = [](Call late, Tick fenced, KeyId read) {
+    late.fenced = fenced;
+    return Complaint({late, Done(1, 3, 5, {Saw(read, kNoValue)}), Done(1, 7, 8, {Saw(kA, 1)})});
+  };
+  for (const Call& late : {Unknown(0, 1, {Put(kA, 1)}), Done(0, 1, 6, {Put(kA, 1)})}) {
+    EXPECT_EQ(complaint(late, 4, kA), "");
+    EXPECT_EQ(complaint(late, 2, kA + 1), "");
+    EXPECT_THAT(complaint(late, 2, kA), kNoOrder);
+  }
+}
+
 TEST(Checker, AWatchEndsWithAKeyThatCameAndWent) {
   const auto complaint = [](Tick watch_ended) {
     const Step check = {.kind = Operation::Kind::kCheck,

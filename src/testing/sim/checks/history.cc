@@ -58,7 +58,7 @@ bool Call::MustPrecede(const Call& later) const {
   if (!is_fenced && client != later.client) return false;
   return std::ranges::any_of(steps, [&](const Step& own) {
     return own.writes() && std::ranges::any_of(later.steps, [&](const Step& other) {
-             return other.writes() && (is_fenced || other.key == own.key);
+             return other.key == own.key && (is_fenced || other.writes());
            });
   });
 }

@@ -64,11 +64,12 @@ struct Call {
   Tick ended = kNever;  // Only for kDone.
   End end = End::kUnknown;
   std::vector<Step> steps;  // Their outcomes count only for kDone.
-  // By then its client had lost its lease. If it writes, no write that began later precedes it.
+  // By then its client had lost its lease. No call that began later precedes it on a key that it
+  // writes.
   Tick fenced = kNever;
   Duration end_time = Duration::max();
 
-  // Whether its writes can no longer land once those of a call that began later have.
+  // Whether its writes can no longer land once a call that began later has taken effect.
   bool MustPrecede(const Call& later) const;
 };
 

@@ -1,0 +1,299 @@
+#include "compute/owner/key_uses.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/base/check.h"
+#include "common/base/counter.h"
+#include "common/base/hash.h"
+
+namespace weir::owner {
+namespace {
+
+// Longer than any lease. A deadline that is further off was meant for another clock.
+constexpr Duration kReach = 2min;
+constexpr uint64_t kOverdueUsMax = std::chrono::years(100) / 1us;
+constexpr size_t kIntervalCountMax = 16;
+// With more pending writes than this, a request is taken to meet one of them.
+constexpr size_t kSearchedCountMax = 1024;
+// Those who are kept off go on trying for a second.
+constexpr Duration kReservationLength = 500ms;
+constexpr Duration kDelayPeriod = 3ms;
+constexpr Duration kPatience = 250ms;
+
+Counter held_for_clocks("weir_owner_requests_held_for_clocks_total",
+                        "Requests that waited for a round trip to rule out a pause of their owner");
+Counter held_for_commits("weir_owner_reads_held_for_writes_total",
+                         "Reads that waited for an overdue write to commit");
+
+uint16_t SlotOf(std::string_view key) { return static_cast<uint16_t>(Hash(key)); }
+
+}  // namespace
+
+KeyUses::Keys KeyUses::Keys::Of(std::string_view key) {
+  return {KeySpan::Through(key, key), {SlotOf(key)}};
+}
+
+KeyUses::Keys KeyUses::Keys::Of(std::span<const Operation> steps) {
+  if (const Operation& first = steps.front(); first.kind == Operation::Kind::kEraseRange)
+    return {KeySpan::UpTo(first.key, first.value)};
+  if (steps.size() == 1) return Of(steps.front().key);
+  const auto [lowest, highest] = std::ranges::minmax_element(steps, {}, &Operation::key);
+  Keys keys{KeySpan::Through(lowest->key, highest->key)};
+  for (const Operation& step : steps) keys.slots.push_back(SlotOf(step.key));
+  return keys;
+}
+
+void KeyUses::Past::NoteOtherOwner(Instant time, Instant now) {
+  any_.Note(time, kNobody);
+  floor_.Note(time, kNobody);
+  worked_out_at_ = now;
+}
+
+void KeyUses::Past::NoteInterval(const Interval& interval) {
+  any_interval_.Note(interval.time, interval.sender);
+  if (intervals_.size() < kIntervalCountMax) return intervals_.push_back(interval);
+  Interval& oldest = intervals_[oldest_interval_++ % kIntervalCountMax];
+  floor_.Note(oldest.time, oldest.sender);
+  oldest = interval;
+}
+
+KeyUses::KeyUses(io::Loop& loop, rpc::Server& server, lease::LeasePeriods& lease_periods,
+                 size_t& held_size, size_t held_size_max)
+    : loop_(loop),
+      server_(server),
+      lease_periods_(lease_periods),
+      held_size_(held_size),
+      held_size_max_(held_size_max) {}
+
+void KeyUses::Remove(Pending& write) {
+  for (const uint16_t slot : write.keys.slots) WEIR_CHECK(slots_[slot].pending_count-- > 0);
+  pending_.Remove(write.index);
+}
+
+bool KeyUses::Charge(const Held& request) {
+  if (held_size_ >= held_size_max_) {
+    server_.Fail(request.to, rpc::Code::kRetry, "too many requests wait at the owner");
+    return false;
+  }
+  held_size_ += request.size;
+  return true;
+}
+
+void KeyUses::AwaitWitnesses(Held request, RangeId range) {
+  Enqueue({.request = std::move(request), .range = range});
+}
+
+void KeyUses::HoldWrite(Held request, RangeId range, const wire::Write& write, Place place,
+                        bool meets) {
+  Enqueue({.request = std::move(request),
+           .range = range,
+           .needs_witnesses = meets,
+           .write = WriteId(write.client, write.number),
+           .place = std::move(place)});
+}
+
+void KeyUses::Enqueue(Waiter waiter) {
+  if (!Charge(waiter.request)) return;
+  held_for_clocks.Add();
+  waiter.since = loop_.ExactNow();
+  if (waiter.write) held_writes_.insert(*waiter.write);
+  if (waiters_.empty()) delay_timer_.After(kDelayPeriod);
+  waiters_.Push(std::move(waiter));
+  question_.Schedule();
+}
+
+KeyUses::Waiter KeyUses::Pop() {
+  Waiter waiter = waiters_.Pop();
+  held_size_ -= waiter.request.size;
+  if (waiter.write) held_writes_.erase(*waiter.write);
+  return waiter;
+}
+
+void KeyUses::AskWitnesses() {
+  if (waiters_.empty() || std::exchange(asking_, true)) return;
+  lease_periods_.AfterConfirming(waiters_.front().since, loop_, lifetime_.Guard([this] {
+    asking_ = false;
+    Release();
+    AskWitnesses();
+  }));
+}
+
+// A write that is held anew goes to the back, and so do those that follow it.
+void KeyUses::Release() {
+  const Instant confirmed = lease_periods_.confirmed();
+  while (!waiters_.empty() &&
+         (!waiters_.front().needs_witnesses || waiters_.front().since < confirmed)) {
+    Pop().request.resume();
+  }
+}
+
+// Only verbs show that this lane is deposed or stuck, and a request that is held posts none.
+void KeyUses::OnDelay() {
+  Release();
+  const Instant now = loop_.now();
+  const Instant confirmed = lease_periods_.confirmed();
+  if (std::exchange(confirmed_, confirmed) != confirmed) progress_at_ = now;
+  const auto is_hopeless = [&](const Waiter& waiter) {
+    return now - std::max(waiter.since, progress_at_) >= kPatience;
+  };
+  const auto is_served = [this](const Waiter& waiter) {
+    return waiter.range == 0 || probe_(waiter.range);
+  };
+  const auto is_late = [now](const Waiter& waiter) { return now - waiter.since >= kDelayPeriod; };
+  while (!waiters_.empty() && is_late(waiters_.front()) &&
+         (is_hopeless(waiters_.front()) || !is_served(waiters_.front()))) {
+    server_.Fail(Pop().request.to, rpc::Code::kRetry,
+                 "the node is out of touch with the memory nodes");
+  }
+  for (const Waiter& waiter : waiters_.items() | std::views::take_while(is_late)) is_served(waiter);
+  if (!waiters_.empty()) delay_timer_.After(kDelayPeriod);
+}
+
+KeyUses::Range::Range(KeyUses& lane, Past past)
+    : lane_(lane),
+      began_(lane.loop_.ExactNow()),
+      past_(std::move(past)),
+      reads_(lane.loop_, kPatience, [&lane](Held& read) {
+        lane.held_size_ -= read.size;
+        lane.server_.Fail(read.to, rpc::Code::kRetry, "an earlier write has yet to commit");
+      }) {}
+
+bool KeyUses::Range::IsReserved(const Keys& keys, Sender sender, Instant now) {
+  if (!reservation_ || reservation_->sender == sender || !reservation_->span.Overlaps(keys.span))
+    return false;
+  if (now < reservation_->since + kReservationLength) return true;
+  reservation_.reset();
+  return false;
+}
+
+bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Place& place) {
+  WEIR_CHECK(now >= began_);
+  bool meets = HasPendingWrite(keys, sender);
+  if (place != nullptr && !meets) {
+    const Instant confirmed = lane_.lease_periods_.confirmed();
+    meets = past_.worked_out_at_ >= confirmed || WasUsed(keys, sender, confirmed);
+  }
+  past_.any_.Note(now, sender);
+  for (const uint16_t slot : keys.slots) lane_.slots_[slot].use.Note(now, sender);
+  if (keys.slots.empty()) past_.NoteInterval({keys.span, now, sender});
+  return meets;
+}
+
+bool KeyUses::Range::WasUsed(const Keys& keys, Sender sender, Instant since) const {
+  const auto counts = [=](const Use& use) { return use.LastNotBy(sender) >= since; };
+  if (!counts(past_.any_)) return false;
+  // Slots cannot be searched by a span.
+  if (keys.slots.empty() || counts(past_.floor_)) return true;
+  const auto slot_counts = [&](uint16_t slot) { return counts(lane_.slots_[slot].use); };
+  const auto interval_counts = [&](const Past::Interval& interval) {
+    return interval.time >= since && interval.sender != sender && interval.span.Overlaps(keys.span);
+  };
+  return std::ranges::any_of(keys.slots, slot_counts) ||
+         (counts(past_.any_interval_) && std::ranges::any_of(past_.intervals_, interval_counts));
+}
+
+bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {
+  const auto is_in_ring = [&](const Link& ring) {
+    size_t count = 0;
+    for (const Link* link = ring.next; link != &ring; link = link->next) {
+      const auto& write = static_cast<const Pending&>(*link);
+      if (++count > kSearchedCountMax ||
+          (write.sender != sender && write.keys.span.Overlaps(keys.span))) {
+        return true;
+      }
+    }
+    return false;
+  };
+  const auto is_in_slot = [&](uint16_t index) {
+    const Slot& slot = lane_.slots_[index];
+    return slot.pending_count > 0 &&
+           (sender == kNobody || slot.pending_sender != static_cast<uint32_t>(sender));
+  };
+  return is_in_ring(spanning_) ||
+         (keys.slots.empty() ? is_in_ring(listed_) : std::ranges::any_of(keys.slots, is_in_slot));
+}
+
+KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys) {
+  const Sender sender = SenderOf(write);
+  WEIR_CHECK(sender != kNobody);
+  const auto index = lane_.pending_.Add(keys.slots.empty() ? spanning_ : listed_, sender, keys);
+  Pending& pending = lane_.pending_[index];
+  pending.index = index;
+  for (const uint16_t its_slot : keys.slots) {
+    Slot& slot = lane_.slots_[its_slot];
+    const auto half = static_cast<uint32_t>(sender);
+    slot.pending_sender = slot.pending_count++ == 0 || slot.pending_sender == half ? half : kNobody;
+  }
+  const Instant now = lane_.loop_.now();
+  const uint64_t pause_count = lane_.pause_count();
+  const Duration left =
+      lease::Distance(lane_.first_clock_.Restarted(pause_count).At(now), write.deadline);
+  if (write.deadline != 0 && left > -kReach && left < kReach) {
+    const auto overdue_us = static_cast<int64_t>(std::min(write.overdue_us.value, kOverdueUsMax));
+    pending.due = now + left - overdue_us * 1us;
+    pending.pause_count = pause_count;
+  }
+  return {&pending, Leave{&lane_}};
+}
+
+KeyUses::Range::Verdict KeyUses::Range::Judge(const Place& place) const {
+  if (place == nullptr) return Verdict::kMayBeLogged;
+  const Pending& write = *place;
+  if (write.pause_count != lane_.pause_count()) return Verdict::kOtherClock;
+  const bool is_overtaken = WasUsed(write.keys, write.sender, write.due) &&
+                            !(HasReservation(write) && reservation_->since < write.due);
+  return is_overtaken ? Verdict::kOvertaken : Verdict::kMayBeLogged;
+}
+
+bool KeyUses::Range::HasReservation(const Pending& write) const {
+  return reservation_ && reservation_->sender == write.sender &&
+         reservation_->span == write.keys.span;
+}
+
+void KeyUses::Range::Reserve(const Place& place) {
+  const Instant now = lane_.loop_.ExactNow();
+  if (!reservation_ || now >= reservation_->since + kReservationLength)
+    reservation_ = {place->keys.span, place->sender, now};
+}
+
+void KeyUses::Range::OnLogged(Place place, Position mark) {
+  if (place == nullptr) return;
+  WEIR_CHECK(place->pause_count.has_value());
+  if (!uncommitted_.empty()) WEIR_CHECK(uncommitted_.back().mark <= mark);
+  if (HasReservation(*place)) reservation_.reset();
+  uncommitted_.Push({mark, place->due, *place->pause_count, std::move(place)});
+}
+
+void KeyUses::Range::OnCommit(Position commit) {
+  while (!uncommitted_.empty() && uncommitted_.front().mark <= commit) uncommitted_.Pop();
+  reads_.Release(commit, [this](Held& read) {
+    lane_.held_size_ -= read.size;
+    read.resume();
+  });
+}
+
+// It does not wait for what is logged after it came: that was due later, or has been refused.
+bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, const Requester& read) const {
+  WEIR_CHECK(HasNoted(read));
+  WEIR_CHECK(keys.slots.size() <= 1);
+  const bool is_lookup = !keys.slots.empty();
+  if (uncommitted_.empty() || (is_lookup && !HasPendingWrite(keys, kNobody))) return false;
+  const uint64_t pause_count = lane_.pause_count();
+  return std::ranges::any_of(uncommitted_.items(), [&](const Logged& write) {
+    if (write.due > read.noted && write.pause_count == pause_count) return false;
+    const Keys& written = write.place->keys;
+    return written.span.Overlaps(keys.span) &&
+           (!is_lookup || written.slots.empty() ||
+            std::ranges::count(written.slots, keys.slots.front()) > 0);
+  });
+}
+
+void KeyUses::Range::AwaitCommit(Held read) {
+  WEIR_CHECK(!uncommitted_.empty());
+  if (!lane_.Charge(read)) return;
+  held_for_commits.Add();
+  reads_.Add(uncommitted_.back().mark, std::move(read));
+}
+
+}  // namespace weir::owner

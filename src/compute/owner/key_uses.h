@@ -1,0 +1,283 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/base/fifo.h"
+#include "common/base/lifetime.h"
+#include "common/base/slab.h"
+#include "compute/owner/key_span.h"
+#include "compute/owner/metrics.h"
+#include "compute/owner/wait_queue.h"
+#include "protocol/lease/lease_periods.h"
+#include "protocol/wire/owner_calls.h"
+#include "weir/types.h"
+
+namespace weir::owner {
+
+// Knows who last used each of a lane's keys, and so keeps the rule for late writes: a write that
+// has a due time is logged only if no other sender has read or written its keys since then.
+//
+// Every request is noted as it arrives. Whatever is not known exactly, as when keys share a slot,
+// counts as used. A write with a due time is pending from its arrival until it commits or is
+// refused. Once it is logged it cannot be withdrawn, so a read that comes after its due time waits
+// for its commit.
+//
+// A pause may stop this node's clock, and a late write then seems to be in time. That shows only
+// where it meets another sender at a key. So the second of two such requests is held until the
+// witnesses have been asked after its arrival. A pause from before has then been found, and has
+// restarted the clock by which writes name their due times.
+//
+// journal/late-writes.md has the reasons.
+class KeyUses {
+  struct Pending;
+  struct Leave {
+    void operator()(Pending* write) const { uses->Remove(*write); }
+    KeyUses* uses;
+  };
+
+ public:
+  // A Redis connection.
+  using Sender = uint64_t;
+  // Anyone else. No two of its requests count as one sender's.
+  static constexpr Sender kNobody = 0;
+  static Sender SenderOf(const wire::Write& write) {
+    if (write.lease_period == lease::kNoLeasePeriod) return kNobody;
+    return (write.party != 0 ? write.party : uint64_t{write.client}) | 1;
+  }
+  static Sender SenderOf(const wire::ReadingParty& party) {
+    return party.value == 0 ? kNobody : party.value | 1;
+  }
+
+  // Those of one request.
+  struct Keys {
+    static Keys Of(std::string_view key);
+    static Keys Of(const Bounds& interval) { return {KeySpan::UpTo(interval.start, interval.end)}; }
+    static Keys Of(std::span<const Operation> steps);
+
+    KeySpan span;
+    absl::InlinedVector<uint16_t, 8> slots;  // None if it stands for the whole span.
+  };
+
+  // Keeps a write pending. Null for one without a due time.
+  using Place = std::unique_ptr<Pending, Leave>;
+
+  // The latest use of some keys, and the latest by any other sender than that one's.
+  class Use {
+   public:
+    void Note(Instant time, Sender sender) {
+      if (std::exchange(sender_, sender) != sender) other_ = last_;
+      last_ = std::max(last_, time);
+    }
+    Instant LastNotBy(Sender sender) const {
+      return sender != kNobody && sender == sender_ ? other_ : last_;
+    }
+
+   private:
+    Instant last_ = Instant::min();
+    Instant other_ = Instant::min();
+    Sender sender_ = kNobody;
+  };
+
+  // What the slots do not tell of a range's keys. It holds for the next epoch too, and for both
+  // parts of a split, unless another lane has served them in between.
+  class Past {
+   public:
+    // Another lane may have served the keys until `time`, as was worked out at `now`.
+    void NoteOtherOwner(Instant time, Instant now);
+
+   private:
+    friend KeyUses;
+
+    struct Interval {
+      KeySpan span;
+      Instant time;
+      Sender sender;
+    };
+
+    void NoteInterval(const Interval& interval);
+
+    Use any_;    // Of any key.
+    Use floor_;  // Of all keys. It takes in the intervals that are forgotten.
+    Use any_interval_;
+    std::vector<Interval> intervals_;
+    size_t oldest_interval_ = 0;
+    // A pause before this may have made the floor too early.
+    Instant worked_out_at_ = Instant::min();
+  };
+
+  // A request that must wait.
+  struct Held {
+    rpc::ReplyTo to;
+    size_t size = 0;
+    Task resume;
+  };
+
+  class Range;
+
+  // Has a range's replicas asked whether it is still this lane's. False if it is known not to be.
+  using Probe = absl::AnyInvocable<bool(RangeId)>;
+
+  KeyUses(io::Loop& loop, rpc::Server& server, lease::LeasePeriods& lease_periods,
+          size_t& held_size, size_t held_size_max);
+  void set_probe(Probe probe) { probe_ = std::move(probe); }
+
+  // It starts anew after each pause that may have stopped it.
+  lease::Clock clock() const { return first_clock_.Restarted(pause_count()); }
+
+  // Resumes the request once no earlier pause can have gone unnoticed. It gets kRetry if the
+  // witnesses fall silent. Far ones may take any time.
+  void AwaitWitnesses(Held request, RangeId range = 0);
+  // The same for a write. One that meets nobody waits only for its turn.
+  void HoldWrite(Held request, RangeId range, const wire::Write& write, Place place, bool meets);
+  // Such a write would be refused as out of order, unless it is held too.
+  bool FollowsHeldWrite(const wire::Write& write) const {
+    return write.after_distance != 0 && !held_writes_.empty() &&
+           held_writes_.contains({write.client, write.number - write.after_distance});
+  }
+
+ private:
+  // Of a ring, which it leaves when it is destroyed.
+  struct Link {
+    Link() = default;
+    explicit Link(Link& ring) : next(&ring), before(ring.before) {
+      before->next = ring.before = this;
+    }
+    Link(const Link&) = delete;
+    Link& operator=(const Link&) = delete;
+    ~Link() {
+      before->next = next;
+      next->before = before;
+    }
+
+    Link* next = this;
+    Link* before = this;
+  };
+
+  struct Pending : Link {
+    Pending(Link& ring, Sender from, const Keys& its_keys)
+        : Link(ring), sender(from), keys(its_keys) {}
+
+    Sender sender;
+    Keys keys;
+    Instant due;
+    std::optional<uint64_t> pause_count;  // Names the clock of `due`, if that is this lane's.
+    uint32_t index = 0;
+  };
+
+  struct alignas(32) Slot {
+    Use use;
+    uint32_t pending_count = 0;
+    uint32_t pending_sender = 0;  // Its lower half, or kNobody if there are several.
+  };
+
+  using WriteId = std::pair<uint64_t, uint64_t>;  // Its client and number.
+
+  struct Waiter {
+    Held request;
+    RangeId range = 0;  // If it is for one.
+    Instant since;
+    bool needs_witnesses = true;
+    std::optional<WriteId> write;
+    Place place;
+  };
+
+  uint64_t pause_count() const { return lease_periods_.pause_count(); }
+  void Remove(Pending& write);
+  bool Charge(const Held& request);
+  void Enqueue(Waiter waiter);
+  Waiter Pop();
+  void AskWitnesses();
+  void Release();
+  void OnDelay();
+
+  io::Loop& loop_;
+  rpc::Server& server_;
+  lease::LeasePeriods& lease_periods_;
+  size_t& held_size_;  // With the other requests that the lane has parked.
+  const size_t held_size_max_;
+  Probe probe_;
+
+  const lease::Clock first_clock_{loop_};
+  std::vector<Slot> slots_{size_t{UINT16_MAX} + 1};
+  Slab<Pending> pending_;
+
+  Fifo<Waiter> waiters_;
+  absl::flat_hash_set<WriteId> held_writes_;
+  bool asking_ = false;
+  Instant confirmed_;                                         // As last seen.
+  Instant progress_at_;                                       // When that last changed.
+  io::Deferred question_{loop_, [this] { AskWitnesses(); }};  // One does for a whole turn.
+  io::Timer delay_timer_{loop_, [this] { OnDelay(); }};
+  Lifetime lifetime_;
+};
+
+// The uses of one range's keys, in one epoch.
+class KeyUses::Range {
+ public:
+  Range(KeyUses& lane, Past past);
+
+  const Past& past() const { return past_; }
+
+  // Whether the request was noted here, before it was held.
+  bool HasNoted(const Requester& request) const { return request.noted >= began_; }
+  // If so, the request gets kRetry, and is not noted.
+  bool IsReserved(const Keys& keys, Sender sender, Instant now);
+  // True if it meets another sender, and so must await the witnesses. `now` must have been read
+  // after the request came, and the turn's own time may be from before a freeze.
+  [[nodiscard]] bool Note(const Keys& keys, Sender sender, Instant now, const Place& place);
+
+  // For a write with a due time. It need not be one by this lane's clock.
+  Place Enter(const wire::Write& write, const Keys& keys);
+
+  enum class Verdict : uint8_t { kMayBeLogged, kOtherClock, kOvertaken };
+  // Nothing that waits may come between this and the append.
+  Verdict Judge(const Place& place) const;
+  // Keeps other senders off an overtaken write's keys for a while, so that it can come again with a
+  // later due time. Otherwise one that always takes long would never be logged.
+  void Reserve(const Place& place);
+  // It has committed once the commit point reaches `mark`.
+  void OnLogged(Place place, Position mark);
+  void OnCommit(Position commit);
+
+  // Whether a read at the commit point would miss a write that was due before it came.
+  bool MissesOverdueWrite(const Keys& keys, const Requester& read) const;
+  // Resumes such a read once those that are logged now have committed, or answers kRetry.
+  void AwaitCommit(Held read);
+  void Abort() { reads_.GiveUpAll(); }
+
+ private:
+  struct Logged {
+    Position mark = 0;
+    Instant due;
+    uint64_t pause_count = 0;
+    Place place;
+  };
+
+  struct Reservation {
+    KeySpan span;
+    Sender sender;
+    Instant since;
+  };
+
+  bool WasUsed(const Keys& keys, Sender sender, Instant since) const;
+  bool HasPendingWrite(const Keys& keys, Sender sender) const;
+  bool HasReservation(const Pending& write) const;
+
+  KeyUses& lane_;
+  const Instant began_;
+  Past past_;
+  // The pending writes that have slots, and those that have only a span.
+  Link listed_;
+  Link spanning_;
+  Fifo<Logged> uncommitted_;
+  std::optional<Reservation> reservation_;  // No other sender has used its keys since.
+  WaitQueue<Held> reads_;
+};
+
+}  // namespace weir::owner
