@@ -1,6 +1,7 @@
 """A client gives a write up, and writes through another node. The first write must not land."""
 
 import contextlib
+import itertools
 import time
 
 import pytest
@@ -9,9 +10,10 @@ from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
 from recorded.recorder import encode
-from test_fencing import connect, reply_to, write
+from test_fencing import ask, connect, reply_to, write
 from test_promises import in_own_process
 from stalled_threads import TracingRefused, stalled
+from waiting import wait_until
 
 
 def abandon(cluster, first, second, fault):
@@ -33,6 +35,43 @@ def cut_off(cluster, network, *names):
                 [CLIENTS, *(node for node in cluster.nodes() if node["name"] not in names)])
     yield
     network.heal()
+
+
+def miss_only_the_owner(cluster, network, port, turn):
+    """Whether the port's cut held all writes up. Those that it did are checked in any case."""
+    keys = {use: f"trip/{turn}/{use}".encode() for use in ("written", "read", "loaded", "unused")}
+    cluster.run("move", "trip", "compute-1")
+    with contextlib.ExitStack() as stack:
+        clients = {use: stack.enter_context(connect(cluster, port)) for use in keys}
+        for use, key in keys.items():
+            write(clients[use], key, b"requested")
+        assert ask(clients["loaded"], b"CLIENT", b"BULK", b"ON") == "+OK"
+        network.cut([cluster.node(port)], [cluster.node("compute-1")])
+        for use, key in keys.items():
+            clients[use].sendall(encode((b"SET", key, b"started")))
+        time.sleep(FENCE_S)
+        other = cluster.patient(1)
+        other.set(keys["written"], "completed")
+        other.set(keys["loaded"], "completed")
+        seen = other.get(keys["read"])
+        network.heal()
+        replies = {use: reply_to(client) for use, client in clients.items()}
+    assert other.mget(list(keys.values())[:3]) == [b"completed", seen, b"completed"]
+    return (all("another connection" in replies[use] for use in ("written", "read", "loaded"))
+            and replies["unused"] == "+OK")
+
+
+def miss_only_the_owner_at_each_port(folder):
+    network, turns = Network(), itertools.count()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=3, proxies=1)
+        for port in "compute-0", "proxy-0":
+            wait_until(lambda: miss_only_the_owner(cluster, network, port, next(turns)),
+                       timeout=180)
+
+
+def test_a_port_that_misses_only_the_owner(tmp_path):
+    in_own_process(miss_only_the_owner_at_each_port, tmp_path)
 
 
 def cut_off_with_memory_nodes(folder):

@@ -4,8 +4,11 @@ import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from random import Random
+from threading import Event
 from unittest import mock
 
+from background import in_background
+from continuous import Backup
 from greedy import MIB, command
 from preload import preload
 from waiting import wait_until
@@ -35,6 +38,28 @@ def test_two_loads_at_once_arrive_whole_on_disks_that_cannot_keep_up(new_cluster
     for name in "ab":
         assert client.get(name) == letters
         assert len(list(client.scan_iter(f"{name}/*", 100))) == count
+
+
+def test_a_load_that_waits_for_longer_than_a_lease_arrives_whole_beside_scans_and_a_backup(
+        new_cluster, tmp_path):
+    cluster, count, value, stop = new_cluster, 4000, Random(1).randbytes(4000), Event()
+    with mock.patch.dict(os.environ, WEIR_TEST_DISK_RATE=str(4 * MIB)):
+        preload("slow_disk", tmp_path)
+        cluster.up(compute=1, compute_lanes=1, memory_lanes=1, ack="disk",
+                   compute_args="--lease-timeout=2s")
+    host, port = cluster.node("compute-0")["resp"].split(":")
+    client = cluster.patient()
+
+    def scan():
+        while not stop.wait(0.005):
+            client.execute_command("RANGE", "row", "rox", "LIMIT", 1)
+
+    commands = b"".join(command("SET", f"row/{number}", value) for number in range(count))
+    with Backup(cluster, tmp_path / "backup").running(may_lag=True), in_background([scan], stop):
+        done = subprocess.run(["redis-cli", "-h", host, "-p", port, "--pipe"], input=commands,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=300)
+    assert done.returncode == 0, set(done.stdout.splitlines())
+    assert len(list(client.scan_iter("row/*", 100))) == count
 
 
 def errors_of(client, commands):

@@ -1,6 +1,7 @@
-"""A compute node that has lost its lease lets no older write land. Clients may have given up."""
+"""A silent node lets no old write land on a later one, and refuses none that is harmless."""
 
 import contextlib
+import select
 import signal
 import socket
 import ssl
@@ -14,6 +15,7 @@ from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
 from recorded.recorder import encode
+from sanitizers import LONG_TURNS
 from test_promises import in_own_process
 from waiting import wait_until
 
@@ -225,10 +227,9 @@ def test_a_tls_record_that_is_still_arriving_is_no_pause(new_cluster):
                 assert cluster.patient(1).set("trip", "completed")
             assert cluster.patient().set("other", "v")
             client.sendall(ping + record[:arrived])
-            assert tls.reply() == "+PONG"
             time.sleep(0.3)  # Longer than any pause that ends old input.
             client.sendall(record[arrived:])
-            assert tls.reply() == "-BUSY"
+            assert [tls.reply(), tls.reply()] == ["+PONG", "-BUSY"]
             assert cluster.patient(1).get("trip") == b"completed"
 
 
@@ -264,3 +265,71 @@ def test_false_alarms_cause_no_unknown_and_cost_no_connection(cluster):
             assert cluster.patient(1).get("trip") == last
             cluster.run("move", "trip", "compute-0")
             write(client, b"trip", last := b"moved")
+
+
+def delete_across_a_pause(cluster, keys):
+    """Whether the DELRANGE was under way at the pause, and still ended well."""
+    other = cluster.patient(1)
+    with connect(cluster) as client:
+        for key in keys:
+            write(client, key, b"v")
+        client.sendall(encode((b"DELRANGE", b"key", b"kez")))
+        wait_until(lambda: other.get(keys[0]) is None or select.select([client], [], [], 0)[0],
+                   pause=0.001)
+        with frozen(cluster):
+            was_under_way = not select.select([client], [], [], 0)[0]
+            time.sleep(FENCE_S)
+        reply = reply_to(client)
+    if reply.startswith("-BUSY"):
+        assert other.exists(*keys) == len(keys)
+        return False
+    assert reply == "+OK" and other.exists(*keys) == 0
+    return was_under_way
+
+
+def test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses(new_cluster):
+    keys = [b"key%02d" % number for number in range(30)]
+    new_cluster.up(verb_latency="2ms")
+    new_cluster.run("split", keys[0].decode(), *(f"--and={key.decode()}" for key in keys[1:]))
+    wait_until(lambda: delete_across_a_pause(new_cluster, keys))
+
+
+def test_a_pause_refuses_no_write_whose_key_nobody_else_uses(cluster):
+    cluster.run("move", "trip", "compute-1")
+    with connect(cluster) as busy, connect(cluster) as idle:
+        write(busy, b"trip/1", b"requested")
+        write(idle, b"trip/2", b"requested")
+        with frozen(cluster):
+            busy.sendall(encode((b"SET", b"trip/1", b"started")))
+            time.sleep(FENCE_S)
+        assert reply_to(busy) == "+OK"
+        assert ask(idle, b"SET", b"trip/2", b"started") == "+OK"
+
+
+def test_large_deletes_succeed_although_they_stall_their_node(new_cluster):
+    new_cluster.up(compute_lanes=1, **LONG_TURNS)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(connect(new_cluster)) for _ in range(3)]
+        command = encode((b"DEL", *(b"{g}%x" % (i * 2654435761 % 2**32) for i in range(131_000))))
+        for client in clients * 4:
+            client.sendall(command)
+            assert reply_to(client) == ":0"
+
+
+def write_after_large_reads(folder):
+    network, keys, size = Network(), [b"large%d" % number for number in range(4)], 1_000_000
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=1, compute_lanes=1, proxies=1)
+        assert all(cluster.patient().set(key, bytes(size)) for key in keys)
+        network.throttle(cluster.node("compute-0"), "16mbit")
+        with connect(cluster, "proxy-0") as writer, connect(cluster, "proxy-0") as reader:
+            write(writer, b"trip", b"requested")
+            reader.sendall(b"".join(encode((b"GET", key)) for key in keys))
+            reader.shutdown(socket.SHUT_WR)
+            while reader.recv(size):
+                pass
+            assert ask(writer, b"SET", b"trip", b"started") == "+OK"
+
+
+def test_a_proxy_takes_a_write_after_large_replies_have_filled_its_link(tmp_path):
+    in_own_process(write_after_large_reads, tmp_path)

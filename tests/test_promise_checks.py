@@ -248,10 +248,14 @@ FENCES = {
     "overtakes a write to its group": (
         "1 9-21 DEL {g}x > UNKNOWN; 2 1-2 SET {g}x a > OK;"
         "2 11-12 MULTI SET {g}y b , GET {g}x > [OK a]; 2 22-23 GET {g}x > ?", "a", "nil"),
-    "is sent behind the fence and acknowledged": ("1 ?-21 SET k a > OK", "10.05", "15"),
-    "is sent behind the fence and lands": (
-        "1 ?-21 SET k a > LOST; 2 22-23 GET k > a", "20.5", "19"),
-    "is a transaction that writes": ("1 15-21 MULTI ? > [nil]", "GET k", "SET k a XX"),
+    "is sent behind the fence, and lands on a write from in between": (
+        "1 15-21 SET k a > OK; 2 ?-12 SET k b > OK", "10.05", "11"),
+    "is sent behind the fence, and lands unanswered": (
+        "1 ?-21 SET k a > LOST; 2 11-12 SET k b > OK; 2 22-23 GET k > a", "20.5", "19"),
+    "lands after a lookup that missed it": (
+        "1 9-21 SET k a > LOST; 2 ?-12 GET k > nil; 2 22-23 GET k > a", "10.05", "11"),
+    "is a transaction that writes": (
+        "1 15-21 MULTI ? > [nil]; 2 11-12 DEL k > 0", "GET k", "SET k a XX"),
 }
 
 

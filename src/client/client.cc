@@ -15,6 +15,7 @@
 #include "common/io/loop/event_loop.h"
 #include "common/io/security/tls_context.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/owner_calls.h"
 
 namespace weir {
 namespace {
@@ -98,7 +99,10 @@ class PolledClient final : public Client {
   void ReadFeed(const FeedRead& read, FeedCallback done) override {
     store().ReadFeed(read, guard_.Wrap(std::move(done)));
   }
-  void ActFor(uint64_t party) override { store().ActFor(party); }
+  void ActFor(uint64_t party) override {
+    // A program's reads must always count against late writes.
+    store().ActFor(party == wire::kBystander ? ~party : party);
+  }
 
   void Poll(std::chrono::nanoseconds timeout) override {
     if (IsUsable()) {

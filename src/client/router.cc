@@ -57,7 +57,7 @@ Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCurs
 class LoopRouter final : public Router {
  public:
   LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding,
-             const lease::Origin* origin, std::shared_ptr<Allowance> allowance)
+             lease::Origin* origin, std::shared_ptr<Allowance> allowance)
       : has_addresses_(!addresses.empty()),
         allowance_(std::move(allowance)),
         dispatcher_(loop, addresses, shedding),
@@ -173,7 +173,7 @@ class LoopRouter final : public Router {
   void Read(std::string_view key, bool presence_only, GetCallback&& done) {
     const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
-    reads_.Ask(key, wire::Get{.presence_only = presence_only},
+    reads_.Ask(key, wire::Get{.presence_only = presence_only, .party = reads_.party()},
                [this, share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
                    const auto& result, Link* /*link*/) mutable {
                  share.Return();
@@ -252,7 +252,7 @@ class LoopRouter final : public Router {
 }  // namespace
 
 std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses,
-                                   Shedding shedding, const lease::Origin* origin,
+                                   Shedding shedding, lease::Origin* origin,
                                    std::shared_ptr<Allowance> allowance) {
   return std::make_unique<LoopRouter>(loop, addresses, shedding, origin, std::move(allowance));
 }

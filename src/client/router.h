@@ -39,11 +39,11 @@ enum class Shedding : bool { kOff, kOn };
 
 // `addresses` are compute nodes to ask when no owner is known or the known one does not answer.
 //
-// A process that writes for others passes an `origin`. A write that has not been logged when its
-// lease period ends is then refused. Routers on one loop may share an `allowance`.
+// A process that writes for others passes an `origin`, which says when each write was born.
+// Routers on one loop may share an `allowance`.
 std::unique_ptr<Router> MakeRouter(
     io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding = Shedding::kOn,
-    const lease::Origin* origin = nullptr,
+    lease::Origin* origin = nullptr,
     std::shared_ptr<Allowance> allowance = std::make_shared<Allowance>());
 
 }  // namespace weir::client

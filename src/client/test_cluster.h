@@ -36,6 +36,8 @@ struct Call {
   bool withdrawn = false;
   bool presence_only = false;
   bool freeze = false;
+  Instant due;                    // Of a port's write.
+  std::optional<uint64_t> party;  // Of a read, unless it only asks for a route.
   rpc::Server* server;
   rpc::ReplyTo to;
   std::function<void(rpc::ReplyTo)> serve;
@@ -185,10 +187,9 @@ class TestCluster {
   Duration ping_delay{};
   int ping_count = 0;
   std::vector<RunningNode> roster;
-  // So do extensions.
+  // So do readings of the clock.
   const lease::Clock clock{loop};
-  uint64_t last_deadline = 0;
-  bool has_uncommitted = false;
+  Duration clock_lead{};
   std::unique_ptr<Router> router;
 
  private:
@@ -242,10 +243,8 @@ class TestCluster {
       ++ping_count;
       After(ping_delay, [&server, to] { server.Reply(to, rpc::Done{}); });
     });
-    server.Handle<wire::Extend>([this, &server](rpc::ReplyTo to, const wire::Extend& call) {
-      last_deadline = call.deadline;
-      const bool tells = call.asks_for_uncommitted.value && has_uncommitted;
-      server.Reply(to, wire::Extend::Reply{clock.Read(), {tells}});
+    server.Handle<wire::Extend>([this, &server](rpc::ReplyTo to, const wire::Extend& /*call*/) {
+      server.Reply(to, wire::Extend::Reply{clock.Read() + clock_lead.count()});
     });
     server.Handle<wire::AwaitMoves>([](rpc::ReplyTo /*to*/, const wire::AwaitMoves& /*call*/) {});
     server.Handle<wire::PollFeed>([&server](rpc::ReplyTo to, const wire::PollFeed& /*call*/) {
@@ -257,7 +256,7 @@ class TestCluster {
   }
 
   template <class Request>
-  static void Describe(const Request& request, Call& call) {
+  void Describe(const Request& request, Call& call) const {
     if constexpr (requires { request.key; }) call.key = request.key;
     if constexpr (requires { request.presence_only; }) call.presence_only = request.presence_only;
     if constexpr (requires { request.freeze; }) call.freeze = request.freeze;
@@ -269,6 +268,13 @@ class TestCluster {
       call.number = request.number;
       call.in_doubt = request.in_doubt;
       call.withdrawn = request.withdrawn;
+      if (request.deadline == 0) return;
+      call.due = loop.now() + lease::Distance(clock.Read() + clock_lead.count(), request.deadline) -
+                 static_cast<int64_t>(request.overdue_us.value) * 1us;
+    }
+    if constexpr (requires { request.party.value; }) call.party = request.party.value;
+    if constexpr (requires { request.route_only; }) {
+      if (request.route_only) call.party.reset();
     }
   }
 

@@ -69,7 +69,7 @@ TEST_F(WitnessesTest, OneThatStallsOrDiesDelaysNoRenewalAndIsReplaced) {
     }
     for (int i = 0; i < 100; ++i) {
       const Instant before = loop.now();
-      lease.Hasten();
+      lease.AfterConfirming(before - 1ns, loop, [] {});
       loop.RunFor(1ms);
       ASSERT_GE(lease.standing().confirmed, before);
     }

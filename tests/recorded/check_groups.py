@@ -2,9 +2,9 @@
 
 The order must give every reply, respect real time, and keep a connection's calls on one key as they
 were sent. A refused call is not in it. A write in doubt is in it once or not at all, and never
-after a later write to one of its keys from its connection. A write whose node was
-fenced comes before every write that was sent after the fence. A key may expire at any time
-after its time to live, counted from when that was sent.
+after a later write to one of its keys from its connection. A write whose node was fenced comes
+before every write and lookup of its keys that another connection sent after the fence. A key may
+expire at any time after its time to live, counted from when that was sent.
 """
 
 import math
@@ -17,6 +17,7 @@ from recorded.reference import Rows, covers, execute, expiries, group_of, named_
 
 MAX_STATES = 2_000_000
 SCANS = (b"RANGE", b"KEYS")
+LOOKUPS = (b"GET", b"MGET")
 
 
 @dataclass
@@ -33,7 +34,7 @@ def check_groups(calls: list[Call]) -> None:
     """Each RANGE, KEYS and EXISTS must lie within one group."""
     groups = defaultdict(list)
     for call in calls:
-        if call.outcome == "OK" or (call.in_doubt and not call.sent_behind_fence):
+        if call.outcome == "OK" or call.in_doubt:
             for group, part in _parts(call):
                 groups[group].append(part)
     for parts in groups.values():
@@ -58,18 +59,22 @@ def _steps(calls: list[Call]) -> list[Step]:
     known = {key for call in calls if call.words[0] not in SCANS for key in named_keys(call.words)}
     doubtful = sum(1 << index for index, call in enumerate(calls) if call.in_doubt)
     earlier: dict[tuple[int, bytes], int] = defaultdict(int)
-    fenced = [(call.fenced, 1 << index) for index, call in enumerate(calls)
-              if call.fenced < math.inf]
+    fenced: dict[bytes, list[tuple[Call, int]]] = defaultdict(list)
+    for index, call in enumerate(calls):
+        for key in named_keys(call.words) if call.fenced < math.inf else ():
+            fenced[key].append((call, 1 << index))
     steps = []
     for index, call in enumerate(calls):
-        words, before = call.words, 0
-        if fenced and call.changes:
-            before = sum(bit for time, bit in fenced if time < call.sent and bit < 1 << index)
+        words, before, overdue = call.words, 0, 0
         scanned = (key for key in known if covers(words, key))
         for key in set(scanned if words[0] in SCANS else named_keys(words)):
             before |= earlier[call.connection, key]
             earlier[call.connection, key] |= 1 << index
-        steps.append(Step(call, 1 << index, before & ~doubtful, before & doubtful * call.writes))
+            for write, bit in fenced[key] if call.changes or words[0] in LOOKUPS else ():
+                if write.fenced < call.sent and write.connection != call.connection:
+                    overdue |= bit
+        steps.append(Step(call, 1 << index, (before | overdue) & ~doubtful,
+                          (before * call.writes | overdue) & doubtful))
     return steps
 
 

@@ -47,7 +47,8 @@ class Call:
     received: float = math.inf
     reply: Reply = LOST
     address: str = ""  # Of the node that it was sent to.
-    fenced: float = math.inf  # No write that is sent after this takes effect before this one.
+    # No other connection's write or lookup of its keys that is sent after this comes before it.
+    fenced: float = math.inf
 
     @property
     def outcome(self) -> str:
@@ -70,11 +71,6 @@ class Call:
     @property
     def in_doubt(self) -> bool:
         return self.writes and self.outcome in ("UNKNOWN", "LOST")
-
-    @property
-    def sent_behind_fence(self) -> bool:
-        """A write that was sent to a node that had been fenced, and so cannot take effect."""
-        return self.fenced <= self.sent
 
     @property
     def deadline(self) -> float:
@@ -123,5 +119,3 @@ def check_outcomes(calls: list[Call]) -> None:
     for call in calls:
         if call.outcome not in ("OK", "BUSY", "LOST", "ABORTED") and not call.in_doubt:
             raise Violation(f"an error that no fault excuses: {call}")
-        if call.outcome == "OK" and call.sent_behind_fence:
-            raise Violation(f"a node began a write that was sent while it was fenced: {call}")

@@ -8,7 +8,11 @@ FeedOpening::FeedOpening(Reads& reads, Bounds interval, uint64_t snapshot, Allow
       number_(snapshot),
       share_(std::move(share)),
       done_(std::move(done)),
-      snapshot_(reads, *this, {.interval = std::move(interval), .by_lane = true, .patience = 10s}),
+      snapshot_(reads, *this,
+                {.interval = std::move(interval),
+                 .party = {wire::kBystander},
+                 .by_lane = true,
+                 .patience = 10s}),
       calls_(
           reads, [this] { OnNamed(); },
           [this](const Bounds& keys, const wire::OpenFeed::Reply& reply) {

@@ -16,7 +16,9 @@ Opening::Opening(Reads& reads, Bounds interval, Duration ttl, Allowance& allowan
       keep_log_(keep_log),
       one_time_(one_time),
       id_{.interval = std::move(interval)},
-      snapshot_(reads, *this, {.interval = id_.interval, .by_lane = true, .patience = 10s}),
+      snapshot_(
+          reads, *this,
+          {.interval = id_.interval, .party = reads.party(), .by_lane = true, .patience = 10s}),
       logs_(reads, id_.interval, [this] { snapshot_.Take(); }),
       pins_(reads, [this] { OnPinned(); }) {}
 

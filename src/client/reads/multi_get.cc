@@ -43,6 +43,7 @@ MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, bool pr
   const auto [least, greatest] = std::ranges::minmax(keys_);
   snapshot_.emplace(reads, static_cast<Reader&>(*this),
                     Snapshot::Scope{.interval = {std::string(least), std::string(greatest) + '\0'},
+                                    .party = reads.party(),
                                     .keys = sorted_keys_,
                                     .watch = keys_.size() <= kUnansweredMin});
 }
@@ -83,7 +84,8 @@ void MultiGet::Ask(size_t index) {
   reads_.Ask(keys_[index],
              wire::Get{.at = PartOf(index).at,
                        .unchanged = snapshot_->watched(),
-                       .presence_only = presence_only_},
+                       .presence_only = presence_only_,
+                       .party = snapshot_->scope().party},
              [this, index](const auto& result, Link* /*link*/) {
                --unanswered_count_;
                if (!after_reading_) OnAnswer(index, result);

@@ -46,6 +46,8 @@ class Reads {
     dispatcher_.Start(Add<Question<Request, Callback>>(key, std::move(request), std::move(done)));
   }
 
+  // Whose read is being started. A job must keep it, as it changes between the job's calls.
+  wire::ReadingParty party() const { return {dispatcher_.party()}; }
   io::Loop& loop() { return loop_; }
   Locator& locator() { return dispatcher_.locator(); }
   FreezeGate& freeze_gate() { return freeze_gate_; }

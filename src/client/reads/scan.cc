@@ -62,6 +62,7 @@ Snapshot& Scan::snapshot() {
   if (!snapshot_) {
     snapshot_.emplace(reads_, static_cast<Reader&>(*this),
                       Snapshot::Scope{.interval = interval_,
+                                      .party = party_,
                                       .reverse = reverse_,
                                       .range_count_max = unlimited() ? SIZE_MAX : 1});
   }
@@ -99,7 +100,7 @@ void Scan::Ask(Place piece) {
   piece->state = Piece::State::kAsked;
   const uint64_t limit = limit_ - row_count_;
   reads_.Ask(LeadingKey(piece->bounds, reverse_),
-             wire::Scan{piece->bounds, limit, reverse_, piece->at, pin_},
+             wire::Scan{piece->bounds, limit, reverse_, piece->at, pin_, party_},
              reading_.Guard([this, piece, limit](const auto& result, Link* /*link*/) {
                OnPage(piece, limit, result);
              }));

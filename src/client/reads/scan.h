@@ -63,6 +63,7 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   const bool reverse_;
   const uint64_t pin_;
   RowSink* const sink_;
+  const wire::ReadingParty party_ = reads_.party();
 
   std::optional<Snapshot> snapshot_;
   std::list<Piece> pieces_;  // In the scan's order. The first has always been asked for.

@@ -214,8 +214,14 @@ const Snapshot::Part* Snapshot::FindHeard(std::string_view key) const {
 void Snapshot::Hold(const std::string& key) {
   ++unanswered_count_;
   if (by_lane_) return HoldLane(key);
+  const bool watch = phase_ == Phase::kWatch;
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(key, wire::Hold{.freeze = freeze, .watch = phase_ == Phase::kWatch, .stop = stop_},
+  reads_.Ask(key,
+             wire::Hold{.freeze = freeze,
+                        .watch = watch,
+                        .stop = stop_,
+                        .party = scope_.party,
+                        .keys = {watch ? Bounds() : scope_.interval}},
              [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
               freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
@@ -240,17 +246,20 @@ void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>
 
 void Snapshot::HoldLane(const std::string& key) {
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(key, wire::HoldLane{.interval = scope_.interval, .freeze = freeze, .stop = stop_},
-             [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
-              freeze](const auto& result, Link* link) {
-               if (freeze && result.ok()) {
-                 const wire::Release release{.hold = result.reply.hold};
-                 if (taking.expired()) return ReleaseUnheard(*link, release);
-                 if (attempt.expired()) return ReleaseUnused({link, release}, asked);
-                 held_.push_back({link, release});
-               }
-               if (!attempt.expired()) OnLaneHeld(key, result);
-             });
+  reads_.Ask(
+      key,
+      wire::HoldLane{
+          .interval = scope_.interval, .freeze = freeze, .stop = stop_, .party = scope_.party},
+      [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key, freeze](
+          const auto& result, Link* link) {
+        if (freeze && result.ok()) {
+          const wire::Release release{.hold = result.reply.hold};
+          if (taking.expired()) return ReleaseUnheard(*link, release);
+          if (attempt.expired()) return ReleaseUnused({link, release}, asked);
+          held_.push_back({link, release});
+        }
+        if (!attempt.expired()) OnLaneHeld(key, result);
+      });
 }
 
 // Positions come only with the releases, so that no work for each range is done while writes wait.

@@ -30,6 +30,7 @@ class Snapshot {
 
   struct Scope {
     Bounds interval;  // Not empty.
+    wire::ReadingParty party;
     // If there are any, only their ranges are needed. Sorted, and not for `reverse`.
     std::span<const std::string_view> keys;
     bool reverse = false;

@@ -265,6 +265,9 @@ void Dispatcher::Review(PendingCall& pending_call) {
 void Dispatcher::TrySend(PendingCall& pending_call, Path& path) {
   if (!path.open()) return locator_.Want(path, pending_call.key_);
   TrySend(pending_call, {path.link(), path.range()});
+  // It may be waiting for some other answer of that lane.
+  if (pending_call.in_flight_ == nullptr && path.link()->suspect())
+    locator_.Want(path, pending_call.key_);
 }
 
 void Dispatcher::TrySend(PendingCall& pending_call, Target target) {

@@ -52,10 +52,8 @@ class PendingCall {
   explicit PendingCall(Patience patience) : patience_(patience) {}
   ~PendingCall() = default;
 
-  Link* last_link() const { return link_; }
-
   // If false, the pending call waits for Dispatcher::Wake().
-  virtual bool Prepare(const Link& /*link*/) { return true; }
+  virtual bool Prepare(Link& /*link*/) { return true; }
   // Before Send(), for an attempt that was held.
   virtual void Refresh() {}
   // The callback must call Dispatcher::Answered(), and then Retry() or Finish().

@@ -5,110 +5,96 @@
 namespace weir::client {
 namespace {
 
-// A reading of this age shortens deadlines by 4 ms.
+// A reading makes writes due early by a thousandth of its age, and by the time that its answer
+// took.
 constexpr Duration kReadingPeriod = 4s;
-constexpr Duration kConfirmationPoll = 250us;
-// With so many unanswered, half of the shortest lease is spent on the way.
-constexpr size_t kLaggingCallCount = 2;
-// A lane that has been silent for so long is no longer asked about writes that were given up.
-constexpr Duration kSilenceMax = 5s;
+constexpr Duration kReadingAgeMax = 10s;
+constexpr Duration kSlowReading = 10ms;
+constexpr Duration kPeriodAfterSlowReading = 25ms;
+// A process without a lease may never get a reading confirmed.
+constexpr Duration kConfirmationPatience = 250ms;
+// An older lane logs no write that is overdue.
+constexpr uint16_t kOverdueWireVersion = 14;
 
 }  // namespace
 
-Deadlines::Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, uint64_t client)
-    : loop_(loop),
-      lease_periods_(lease_periods),
-      client_(client),
-      confirmation_timer_(loop, [this] { AwaitConfirmation(); }) {}
+Deadlines::Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, Task on_reading)
+    : loop_(loop), lease_periods_(lease_periods), on_reading_(std::move(on_reading)) {}
 
 lease::LeasePeriods::Standing Deadlines::ReadStanding() {
   const lease::LeasePeriods::Standing standing = lease_periods_.standing();
-  if (standing.lease_period == lease_period_) return standing;
+  if (standing.lease_period == lease_period_ || standing.lease_period == lease::kNoLeasePeriod)
+    return standing;
   std::vector<std::string> unreached = lease_periods_.unreached();
-  if (HasEnded(standing.lease_period)) return {};
+  if (standing.lease_period != lease_periods_.current()) return {};
   lease_period_ = standing.lease_period;
   unreached_ = std::move(unreached);
+  // If this clock has stood still, older readings would make new writes seem long overdue.
+  for (auto& [link, lane] : lanes_) lane.read_at = lane.next_reading = Instant::min();
   return standing;
 }
 
-uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
+Deadlines::Verdict Deadlines::For(Link& link, lease::Birth birth, Deadline& deadline) {
+  deadline = {};
+  // First, so that every pause before `confirmed` has been counted when the expiry is looked up.
   const lease::LeasePeriods::Standing standing = ReadStanding();
-  if (standing.lease_period != lease_period) return 0;
+  const std::optional<Instant> expiry = birth.lease_period == standing.lease_period
+                                            ? standing.expiry
+                                            : lease_periods_.ExpiryOf(birth.lease_period);
+  if (!expiry) return Verdict::kRefuse;
+  const Instant due = std::min(*expiry, birth.at + lease_periods_.length());
+  const Instant now = loop_.now();
   Lane& lane = lanes_[&link];
-  const uint64_t deadline = lane.clock.DeadlineOf(standing);
-  if (loop_.now() >= lane.next_reading) Send(link, lane, lease_period, deadline);
-  return deadline;
+  if (lane.read_at < now - kReadingAgeMax) lane.clock = {};
+  const lease::Reading* reading = lane.clock.InUse(standing.confirmed);
+  // Until the lane's version is known, a call would leave out that the write is overdue.
+  if (reading == nullptr || (due < now && !link.caller().connected())) return Await(link, lane);
+  if (due < now && link.caller().wire_version() < kOverdueWireVersion) return Verdict::kRefuse;
+  deadline.time = reading->LeastAt(std::max(due, now));
+  if (due < now) deadline.overdue_us = (now - due + (now - due) / 1000) / 1us + 1;
+  if (now >= lane.next_reading) Read(link, lane, Need::kAhead);
+  return Verdict::kSend;
 }
 
-void Deadlines::Extend(Link& link) {
-  const lease::LeasePeriods::Standing standing = ReadStanding();
-  if (standing.lease_period == lease::kNoLeasePeriod) return;
-  Lane& lane = lanes_[&link];
-  const uint64_t deadline = lane.clock.DeadlineOf(standing);
-  if (deadline == lane.deadline_sent) return;
-  if (lane.call_count >= kLaggingCallCount) {
-    if (!lane.bypass) lane.bypass = std::make_unique<Bypass>(loop_);
-    lane.bypass->Send(link.caller().endpoint(), {client_, standing.lease_period, deadline});
-  }
-  Send(link, lane, standing.lease_period, deadline);
+Deadlines::Verdict Deadlines::Await(Link& link, Lane& lane) {
+  if (!lane.clock.has_next() || !link.caller().connected()) Read(link, lane, Need::kNow);
+  const bool is_vain = lease_periods_.current() == lease::kNoLeasePeriod &&
+                       loop_.now() >= lane.awaited_since + kConfirmationPatience;
+  return is_vain ? Verdict::kRefuse : Verdict::kWait;
 }
 
-void Deadlines::Doubt(Link& link) {
-  if (Lane& lane = lanes_[&link]; lane.call_count == 0) lane.next_reading = {};
+void Deadlines::Anticipate(Link& link) {
+  ReadStanding();
+  if (loop_.now() >= lanes_[&link].next_reading) Probe(link);
 }
 
-void Deadlines::NoteGivenUp(Link& link) {
-  Lane& lane = lanes_[&link];
-  lane.given_up_in = lease_periods_.current();
-  lane.given_up_at = lane.heard_at = loop_.now();
-  if (std::ranges::count(given_up_, &link) == 0) given_up_.push_back(&link);
+void Deadlines::Read(Link& link, Lane& lane, Need need) {
+  const auto is_reading = need == Need::kNow ? &Lane::reads_for_writes : &Lane::reads_ahead;
+  if (link.down() || std::exchange(lane.*is_reading, true)) return;
+  lane.awaited_since = loop_.now();
+  auto done = [this, &link, need, is_reading, asked = loop_.now(),
+               asked_in = lease_period_](const auto& result) {
+    Lane& answered = lanes_[&link];
+    answered.*is_reading = false;
+    if (result.ok() && asked_in == lease_period_)
+      OnReading(answered, {result.reply.clock, asked, loop_.ExactNow()});
+    if (need == Need::kAhead) return;
+    link.Note(result.code);
+    on_reading_();
+  };
+  // The writes that wait are not in flight, so this call must show whether the lane is silent.
+  need == Need::kNow ? void(link.caller().Call(wire::Extend{}, done))
+                     : link.line().Aside(wire::Extend{}, done);
 }
 
-bool Deadlines::ExtendGivenUp() {
-  std::erase_if(given_up_, [this](Link* link) {
-    Lane& lane = lanes_[link];
-    if (HasEnded(lane.given_up_in) || loop_.now() >= lane.heard_at + kSilenceMax)
-      lane.given_up_in = lease::kNoLeasePeriod;
-    return lane.given_up_in == lease::kNoLeasePeriod;
-  });
-  for (Link* link : given_up_) Extend(*link);
-  return !given_up_.empty();
-}
-
-void Deadlines::Send(Link& link, Lane& lane, lease::LeasePeriod lease_period, uint64_t deadline) {
-  lane.next_reading = loop_.now() + kReadingPeriod;
-  lane.deadline_sent = deadline;
-  ++lane.call_count;
-  const bool asks = lane.given_up_in == lease_period;
-  link.line().Aside(wire::Extend{client_, lease_period, deadline, {asks}},
-                    [this, &link, asks, asked = loop_.now()](const auto& result) {
-                      Lane& lane = lanes_[&link];
-                      --lane.call_count;
-                      if (result.ok() && asks && asked > lane.given_up_at) {
-                        lane.heard_at = loop_.now();
-                        if (!result.reply.has_uncommitted.value)
-                          lane.given_up_in = lease::kNoLeasePeriod;
-                      }
-                      if (!result.ok()) {
-                        lane.next_reading = {};
-                      } else if (lane.clock.Take({result.reply.clock, asked, loop_.ExactNow()})) {
-                        lease_periods_.Hasten();
-                        if (std::ranges::count(unconfirmed_, &link) == 0)
-                          unconfirmed_.push_back(&link);
-                        confirmation_timer_.Within(kConfirmationPoll);
-                      }
-                    });
-}
-
-// The lease is kept on another thread, which knows nothing of this loop.
-void Deadlines::AwaitConfirmation() {
-  std::erase_if(unconfirmed_, [this](Link* link) {
-    if (lease_periods_.current() == lease::kNoLeasePeriod || link->line().waiting() == 0)
-      return true;
-    Extend(*link);
-    return !lanes_[link].clock.has_next();
-  });
-  if (!unconfirmed_.empty()) confirmation_timer_.After(kConfirmationPoll);
+void Deadlines::OnReading(Lane& lane, const lease::Reading& reading) {
+  if (std::exchange(lane.read_at, reading.answered) < reading.answered - kReadingAgeMax)
+    lane.clock = {};
+  const bool is_slow = reading.answered - reading.asked >= kSlowReading;
+  lane.next_reading = reading.answered + (is_slow ? kPeriodAfterSlowReading : kReadingPeriod);
+  if (!lane.clock.Take(reading)) return;
+  lease_periods_.AfterConfirming(reading.answered - 1ns, loop_,
+                                 lifetime_.Guard([this] { on_reading_(); }));
 }
 
 }  // namespace weir::client

@@ -2,62 +2,70 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+#include <string>
+#include <vector>
+
 #include "client/routing/link.h"
-#include "client/writes/bypass.h"
 #include "client/writes/lane_clock.h"
+#include "common/base/lifetime.h"
+#include "protocol/lease/lease_periods.h"
 
 namespace weir::client {
 
-// Tells owners until when the writes of a lease period may be logged: see owner::Sessions. A write
-// that is answered promptly needs only the deadline that it carries.
+// States when a write is due by its owner's clock, and reads the lanes' clocks for that. See
+// lease::Birth for the rule, and wire::Write for what the owner does.
 class Deadlines {
  public:
-  Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, uint64_t client);
+  struct Deadline {
+    uint64_t time = 0;  // By the lane's clock. It is the present if the write is overdue.
+    uint64_t overdue_us = 0;
+  };
+  enum class Verdict : uint8_t {
+    kSend,
+    kWait,    // For a reading of the lane's clock.
+    kRefuse,  // The lane could not tell whether the write was overtaken.
+  };
 
-  bool HasEnded(lease::LeasePeriod lease_period) const {
-    return lease_period != lease_periods_.current();
+  // `on_reading` runs when a write may no longer have to wait.
+  Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, Task on_reading);
+
+  // For an attempt that is sent at once. The deadline is empty unless the verdict is kSend.
+  Verdict For(Link& link, lease::Birth birth, Deadline& deadline);
+  // The exceptions of that lease period, if For() has just found it current.
+  std::vector<std::string> UnreachedIn(lease::LeasePeriod lease_period) const {
+    return lease_period == lease_period_ ? unreached_ : std::vector<std::string>();
   }
-  // For a write that is about to be sent; 0 if the lane must wait for one.
-  uint64_t For(Link& link, lease::LeasePeriod lease_period);
-  // The exceptions of the latest lease period for which any lane was given a deadline.
-  const std::vector<std::string>& unreached() const { return unreached_; }
-  // Sends the current lease period's deadline, unless the lane has that already.
-  void Extend(Link& link);
-  // The lane may have restarted, with another clock.
-  void Doubt(Link& link);
 
-  // A write of the current lease period was given up, and may lie uncommitted in a log of that
-  // lane. Its deadline must be extended until it commits, or reads there would wait for it.
-  void NoteGivenUp(Link& link);
-  // Does that once. False if no lane needs it any longer.
-  bool ExtendGivenUp();
+  // Keeps a reading ready for a lane that may get writes soon.
+  void Anticipate(Link& link);
+  // Reads the clock anew, unless that is under way. So a lane that is in reach is soon heard from.
+  void Probe(Link& link) { Read(link, lanes_[&link], Need::kAhead); }
 
  private:
   struct Lane {
     LaneClock clock;
+    Instant read_at;
     Instant next_reading;
-    uint64_t deadline_sent = 0;
-    size_t call_count = 0;  // Unanswered.
-    std::unique_ptr<Bypass> bypass;
-    // The lease period of its writes that were given up, while any may be uncommitted.
-    lease::LeasePeriod given_up_in = lease::kNoLeasePeriod;
-    Instant given_up_at;
-    Instant heard_at;  // Or when the last was given up, if that is later.
+    Instant awaited_since;
+    bool reads_ahead = false;
+    bool reads_for_writes = false;
   };
+  enum class Need : bool { kAhead, kNow };
 
   lease::LeasePeriods::Standing ReadStanding();
-  void Send(Link& link, Lane& lane, lease::LeasePeriod lease_period, uint64_t deadline);
-  void AwaitConfirmation();
+  Verdict Await(Link& link, Lane& lane);
+  void Read(Link& link, Lane& lane, Need need);
+  void OnReading(Lane& lane, const lease::Reading& reading);
 
   io::Loop& loop_;
   lease::LeasePeriods& lease_periods_;
-  const uint64_t client_;
-  lease::LeasePeriod lease_period_ = lease::kNoLeasePeriod;  // That of `unreached_`.
+  Task on_reading_;
+  // The latest that was found current, and its exceptions.
+  lease::LeasePeriod lease_period_ = lease::kNoLeasePeriod;
   std::vector<std::string> unreached_;
   absl::flat_hash_map<Link*, Lane> lanes_;
-  std::vector<Link*> unconfirmed_;  // Their writes wait for a reading to come into use.
-  std::vector<Link*> given_up_;     // Those with such writes.
-  io::Timer confirmation_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::client

@@ -18,7 +18,7 @@ struct Port : TestCluster {
   }
 
   lease::LeasePeriods lease{loop, 90ms, [](Instant /*asked*/, auto /*urgency*/) {}};
-  const lease::Origin origin{lease};
+  lease::Origin origin{lease};
 };
 
 // For half a second, the owner refuses the writes of the value "waits".

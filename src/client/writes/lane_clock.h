@@ -1,22 +1,22 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "protocol/lease/clock.h"
-#include "protocol/lease/lease_periods.h"
 
 namespace weir::client {
 
 // What a client knows of a lane's clock, by which it must state its deadlines.
 //
 // A reading is used only once the lease has been confirmed after it. Otherwise a process that was
-// paused, with its own clock, could renew its deadlines before it has heard of the pause.
+// paused, with its own clock, could make its old writes seem new before it has heard of the pause.
 class LaneClock {
  public:
-  // The lease period's expiry by the lane's clock, or earlier; 0 if that is unknown.
-  uint64_t DeadlineOf(const lease::LeasePeriods::Standing& standing) {
-    if (next_ && next_->answered <= standing.confirmed) used_ = std::exchange(next_, std::nullopt);
-    return used_ ? used_->LeastAt(standing.expiry) : 0;
+  // Null if there is none yet. `confirmed` is the lease's.
+  const lease::Reading* InUse(Instant confirmed) {
+    if (next_ && next_->answered <= confirmed) used_ = std::exchange(next_, std::nullopt);
+    return used_ ? &*used_ : nullptr;
   }
 
   // True if deadlines are far off until this reading comes into use.

@@ -16,7 +16,7 @@ lease::Reading Read(Duration asked, Duration shown, Duration answered) {
 // On the lane's clock, of a lease period that was confirmed then and lasts for 90 ms more.
 Duration Deadline(LaneClock& clock, Duration confirmed) {
   return lease::Distance(kBase,
-                         clock.DeadlineOf({1, kStart + confirmed, kStart + confirmed + 90ms}));
+                         clock.InUse(kStart + confirmed)->LeastAt(kStart + confirmed + 90ms));
 }
 
 TEST(LaneClock, ADeadlineIsNeverLate) {

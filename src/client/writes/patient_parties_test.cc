@@ -51,7 +51,7 @@ TEST_F(PatientPartyTest, InTheEndItIsToldTheOwnersReason) {
 
 TEST_F(PatientPartyTest, AtAPortALaterConnectionsWriteDoesNotOvertakeIt) {
   lease::LeasePeriods lease(loop, 90ms, [](Instant /*asked*/, auto /*urgency*/) {});
-  const lease::Origin origin{lease};
+  lease::Origin origin{lease};
   router = MakeRouter(loop, {"a"}, Shedding::kOff, &origin);
   script = [&, end = loop.now() + 300ms](const Call& call) {
     call.value == "old" && loop.now() < end ? call.Fail(Code::kBusy) : call.Serve();

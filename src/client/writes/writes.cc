@@ -13,9 +13,12 @@ using rpc::Code;
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
 constexpr Duration kProlongationMax = 20s;
-// A deadline is at least three times as far off as this.
-constexpr Duration kExtensionPeriod = 20ms;
+// A lease is over four times as long.
+constexpr Duration kListeningPeriod = 20ms;
 constexpr Duration kPromptness = 15ms;
+// If they all went again at once, overtaken writes could keep a slow link so full that each came
+// late again.
+constexpr size_t kResentSizeMax = 64 * kKiB;
 // A write that was held gets a new number if its own is older.
 constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
@@ -38,11 +41,11 @@ class Writes::Write final : public PendingCall {
         share_(allowance, size),
         done_(std::move(done)),
         step_count_(steps.size()),
-        lease_period_(writes.origin_ != nullptr ? writes.origin_->lease_period
-                                                : lease::kNoLeasePeriod),
+        birth_(writes.origin_ != nullptr ? writes.origin_->birth : lease::Birth()),
         began_(writes.loop_.now()),
         barrier_(writes.BarrierFor(steps)),
-        puts_(wire::HasPut(steps)) {
+        puts_(wire::HasPut(steps)),
+        is_long_(writes.origin_ != nullptr && writes.origin_->is_long) {
     may_shed_ = true;
     Buffer& scratch = writes.scratch_;
     scratch.Reserve(size);
@@ -56,9 +59,12 @@ class Writes::Write final : public PendingCall {
  private:
   friend class Writes;
 
-  bool Prepare(const Link& link) override {
-    if (!uncertain_ && fenced()) return GiveUpSoon();
-    if (!writes_.FloorHasPassed(barrier_) || (before_ != nullptr && !MayFollow(*before_, link))) {
+  bool Prepare(Link& link) override {
+    owner_ = &link;
+    const bool is_dated = TryToDate();
+    if (!uncertain_ && fenced_) return GiveUpSoon();
+    if (!is_dated || (was_late_ && writes_.resent_size_ >= kResentSizeMax) ||
+        !writes_.FloorHasPassed(barrier_) || (before_ != nullptr && !MayFollow(*before_, link))) {
       Prolong();
       return false;
     }
@@ -75,17 +81,59 @@ class Writes::Write final : public PendingCall {
   }
 
   void Refresh() override {
+    TryToDate();
     if (number_ + kNumberAgeMax.count() < writes_.NumberByClock() && FirstUnrefused() == nullptr)
       writes_.Renumber(*this);
   }
 
   uint64_t chain() const { return group_ + branch_; }
 
-  bool fenced() const {
-    return lease_period_ != lease::kNoLeasePeriod && writes_.deadlines_->HasEnded(lease_period_);
+  bool has_birth() const { return birth_.lease_period != lease::kNoLeasePeriod; }
+
+  // Sets the next attempt's deadline, or fences the write. False if it must wait for either.
+  bool TryToDate() {
+    if (!has_birth() || withdrawn()) return true;
+    const bool is_renewed = Renew();
+    const Deadlines::Verdict verdict = writes_.deadlines_->For(*owner_, birth_, deadline_);
+    fenced_ |= verdict == Deadlines::Verdict::kRefuse && !is_renewed;
+    if (verdict == Deadlines::Verdict::kSend || fenced_) return true;
+    // With far memory nodes, a reading takes up to a lease's length to be confirmed.
+    patience_.waiting = std::clamp(kRefusedPatience + writes_.origin_->lease_periods.length(),
+                                   patience_.waiting, patience_.total);
+    return false;
   }
 
-  bool withdrawn() const { return uncertain_ && (fenced() || denial_ != nullptr); }
+  // Has it born anew. False if it is not of that kind, or no longer.
+  bool Renew() {
+    if (!has_birth() || given_up_ || birth_.at <= writes_.missed_owner_at_ ||
+        (!is_long_ && !IsPatient()) ||
+        birth_.lease_period != writes_.origin_->lease_periods.current()) {
+      return false;
+    }
+    birth_.at = std::max(birth_.at, writes_.owners_heard_at_);
+    return true;
+  }
+
+  // True if it is to be sent again.
+  bool OnLate() {
+    was_late_ = Renew();
+    hopeless_ |= !was_late_;
+    if (was_late_) patience_.waiting = patience_.total;
+    return was_late_;
+  }
+
+  void UncountResent() {
+    if (!std::exchange(is_resent_, false)) return;
+    writes_.resent_size_ -= operations_.size();
+    writes_.dispatcher_.Wake();
+  }
+
+  bool withdrawn() const { return uncertain_ && (fenced_ || denial_ != nullptr); }
+
+  std::string_view WhyFenced() const {
+    return birth_.lease_period == writes_.origin_->lease_periods.current() ? wire::Write::kOvertaken
+                                                                           : kFenced;
+  }
 
   // Whether it would rather wait for a busy owner than be refused.
   bool IsPatient() const {
@@ -135,13 +183,9 @@ class Writes::Write final : public PendingCall {
   rpc::Caller::CallId Send(rpc::Caller& caller) override {
     sent_after_ = before_ != nullptr ? before_->number_ : number_;
     out_of_order_ = false;
-    uint64_t deadline = 0;
-    std::vector<std::string> unreached;
-    if (lease_period_ != lease::kNoLeasePeriod) {
-      deadline = writes_.deadlines_->For(*in_flight_to(), lease_period_);
-      unreached = writes_.deadlines_->unreached();
-      if (!writes_.extension_timer_.armed()) writes_.extension_timer_.After(kExtensionPeriod);
-    }
+    is_resent_ = was_late_;
+    if (is_resent_) writes_.resent_size_ += operations_.size();
+    const bool insists = (is_long_ || step_count_ > 1) && Renew();
     return caller.Call(
         wire::Write{.client = writes_.client_,
                     .number = number_,
@@ -151,15 +195,19 @@ class Writes::Write final : public PendingCall {
                     .party = party_,
                     // The owner would log a refusal, after which it cannot be sent again.
                     .in_doubt = uncertain_ && !IsPatient(),
-                    .lease_period = lease_period_,
-                    .deadline = deadline,
+                    .lease_period = birth_.lease_period,
+                    .deadline = deadline_.time,
                     .withdrawn = withdrawn(),
-                    .unreached = std::move(unreached)},
+                    .unreached = has_birth() ? writes_.deadlines_->UnreachedIn(birth_.lease_period)
+                                             : std::vector<std::string>(),
+                    .overdue_us = {deadline_.overdue_us},
+                    .insists = {insists}},
         [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
     if (behind_ == nullptr) writes_.chain_ends_.prefetch(chain());
+    UncountResent();
     Code code = result.code;
     const bool refused_for_good = result.ok() && result.reply.outcomes == wire::kRefusedOutcomes;
     std::optional<Status> status;
@@ -180,15 +228,18 @@ class Writes::Write final : public PendingCall {
     }
     if (code == Code::kDenied && uncertain_) denial_ = std::make_unique<std::string>(result.detail);
     hopeless_ |= code == Code::kStaleNumber ? uncertain_ : IsFinal(code) && code != Code::kBusy;
-    const bool waits = Prolong() || uncertain_;
+    const bool is_late = code == Code::kBusy && result.detail == wire::Write::kOvertaken;
+    // The lane may have another clock by now, or its last reading may have been slow.
+    if (has_birth() && (is_late || code == Code::kRetry)) writes_.deadlines_->Probe(link);
+    if (code == Code::kElsewhere) owner_ = nullptr;
+    const bool is_born_anew = is_late && OnLate();
+    const bool waits = Prolong() || uncertain_ || is_born_anew;
     if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
         ShedRestOfChain();
       dispatcher.Finish(*this);
       return End(ToStatus(code, IsFinal(code) ? result.detail : ""));
     }
-    if (code == Code::kRetry && lease_period_ != lease::kNoLeasePeriod)
-      writes_.deadlines_->Doubt(link);
     if (code == Code::kOutOfOrder) out_of_order_ = was_out_of_order_ = true;
     if (code == Code::kStaleNumber) {
       writes_.RaiseNumbersPast(result.detail);
@@ -208,24 +259,24 @@ class Writes::Write final : public PendingCall {
   }
 
   void OnUncertain() override {
+    UncountResent();
     uncertain_ = true;
     may_shed_ = false;  // That would settle nothing.
     patience_.waiting = patience_.total;
   }
 
   void OnGivenUp(Code code, std::string_view why) override {
-    if (!uncertain_) return End(ToStatus(code, fenced() ? kFenced : why));
+    if (!uncertain_) return End(ToStatus(code, fenced_ ? WhyFenced() : why));
     unknown_writes.Add();
     given_up_ = true;
     writes_.NoteUnknown(*this);
-    if (lease_period_ != lease::kNoLeasePeriod && !fenced())
-      writes_.deadlines_->NoteGivenUp(*last_link());
     End({Status::Code::kUnknown, why});
   }
 
   void EndAsRefused() {
     const std::unique_ptr<std::string> denial = std::move(denial_);
-    End(denial ? ToStatus(Code::kDenied, *denial) : ToStatus(Code::kBusy, fenced() ? kFenced : ""));
+    End(denial ? ToStatus(Code::kDenied, *denial)
+               : ToStatus(Code::kBusy, fenced_ ? WhyFenced() : ""));
   }
 
   // May destroy this write.
@@ -233,6 +284,7 @@ class Writes::Write final : public PendingCall {
     Callback done = std::move(done_);
     Writes& writes = writes_;
     share_.Return();
+    if (is_long_) writes.origin_->birth = birth_;
     if (given_up_) {
       bytes_.Drop();
       operations_ = {};
@@ -250,8 +302,9 @@ class Writes::Write final : public PendingCall {
   std::string_view operations_;
   uint32_t step_count_;
   Slab<Write>::Index place_ = 0;
-  lease::LeasePeriod lease_period_;
+  lease::Birth birth_;
   Instant began_;
+  Instant owner_heard_at_ = began_;  // Without a gap of a lease's length.
   uint64_t barrier_;
   // Its neighbours by number, among all unresolved writes.
   Write* lower_ = nullptr;
@@ -267,9 +320,15 @@ class Writes::Write final : public PendingCall {
   // Of the last attempt: its place among all of this client's, and the number that it followed.
   uint64_t attempt_ = 0;
   uint64_t sent_after_ = 0;
+  Deadlines::Deadline deadline_;
+  Link* owner_ = nullptr;  // Null while it is sought.
   bool out_of_order_ = false;
+  bool is_resent_ = false;  // It counts in Writes::resent_size_.
 
   bool puts_;
+  bool is_long_;
+  bool fenced_ = false;    // No owner could tell whether it was overtaken.
+  bool was_late_ = false;  // Another party's request overtook it, and it was born anew.
   bool was_out_of_order_ = false;
   bool shed_ = false;       // See ShedRestOfChain().
   bool put_off_ = false;    // It was prolonged since its last attempt.
@@ -284,17 +343,16 @@ class Writes::Write final : public PendingCall {
   KeptBytes<kInlineSize> bytes_;  // The first key, then the encoded steps.
 };
 
-Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, const lease::Origin* origin)
+Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin)
     : loop_(loop),
       dispatcher_(dispatcher),
       client_(loop.Random()),
       origin_(origin),
-      extension_timer_(loop, [this] { ExtendDeadlines(); }) {
+      owners_timer_(loop, [this] { ListenForOwners(); }) {
   if (origin == nullptr) return;
-  deadlines_.emplace(loop, origin->lease_periods, client_);
-  // Reads its clock ahead of need.
+  deadlines_.emplace(loop, origin->lease_periods, [this] { dispatcher_.Wake(); });
   dispatcher.locator().move_listener().set_on_standby(
-      [this](Link& standby) { deadlines_->For(standby, origin_->lease_periods.current()); });
+      [this](Link& standby) { deadlines_->Anticipate(standby); });
 }
 
 Writes::~Writes() = default;
@@ -327,7 +385,11 @@ void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& all
   Number(write);
   write.group_ = group;
   write.issue_ = started_count_;
-  if (origin_ != nullptr) ChooseBranch(write);
+  if (origin_ != nullptr) {
+    ChooseBranch(write);
+    if (lowest_ == &write) owners_heard_at_ = loop_.now();
+    if (!owners_timer_.armed()) owners_timer_.After(kListeningPeriod);
+  }
   write.before_ = std::exchange(chain_ends_[write.chain()], &write);
   if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
@@ -458,15 +520,30 @@ void Writes::AdvanceFloor() {
   while (lowest_ != nullptr && lowest_->given_up_) Remove(*lowest_);
 }
 
-void Writes::ExtendDeadlines() {
-  if (deadlines_->ExtendGivenUp() || lowest_ != nullptr) extension_timer_.After(kExtensionPeriod);
-  const Link* last = nullptr;
-  for (const Write* write = lowest_; write != nullptr && loop_.now() - write->began_ >= kPromptness;
-       write = write->higher_) {
-    Link* link = write->in_flight_to();
-    if (link == nullptr || link == last || write->fenced()) continue;
-    deadlines_->Extend(*link);
-    last = link;
+// The client of a load hears nothing behind a write that is stuck, so one owner holds all back.
+void Writes::ListenForOwners() {
+  if (lowest_ != nullptr) owners_timer_.After(kListeningPeriod);
+  const Duration length = origin_->lease_periods.length();
+  const Instant now = loop_.now();
+  Instant oldest = now;
+  const Link* last_probed = nullptr;
+  for (Write* write = lowest_; write != nullptr; write = write->higher_) {
+    if (!write->Renew()) continue;
+    Link* const owner = write->owner_;
+    Instant& heard_at = write->owner_heard_at_;
+    if (owner != nullptr && owner->caller().last_heard() < heard_at + length)
+      heard_at = std::max(heard_at, owner->caller().last_heard());
+    oldest = std::min(oldest, heard_at);
+    // It may hold a write for long without a word.
+    if (owner != nullptr && now - write->began_ >= kPromptness &&
+        std::exchange(last_probed, owner) != owner) {
+      deadlines_->Probe(*owner);
+    }
+  }
+  if (now < oldest + length) {
+    owners_heard_at_ = oldest;
+  } else {
+    missed_owner_at_ = now;
   }
 }
 

@@ -25,15 +25,18 @@ namespace weir::client {
 // 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
 //    every attempt was refused, or the floor that later attempts carry has passed it.
 // 3. A write gets a new number only if every attempt under the old one was refused.
-// 4. Once a write's lease period is over, no attempt at it can be logged. If an earlier one may
-//    have been, further attempts only find that out.
+// 4. Every attempt at a write with a lease::Birth says when it is due. If that cannot be said, the
+//    write is refused; if an earlier attempt may have been logged, further ones only find that out.
 // 5. A range delete is in the chain of its first key only. So it is not sent until the floor has
 //    passed the writes that had ended as unknown, and writes to its keys wait likewise for it.
+// 6. A load's writes and long commands would starve beside other requests, so they are born anew
+//    whenever all their owners have been heard from. That ends with their lease period, and once
+//    an owner has been missed for a lease's length. See journal/bulk-loads-born-anew.md.
 class Writes {
  public:
   using Callback = std::variant<WriteCallback, TransactionCallback>;
 
-  Writes(io::Loop& loop, Dispatcher& dispatcher, const lease::Origin* origin);
+  Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin);
   ~Writes();
 
   // Requires steps that passed wire::Validate(), and `size` from SizeOf().
@@ -63,15 +66,19 @@ class Writes {
   void Renumber(Write& first);
   void Remove(Write& write);
   void AdvanceFloor();
-  void ExtendDeadlines();
+  void ListenForOwners();
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
   const uint64_t client_;
-  const lease::Origin* const origin_;
+  lease::Origin* const origin_;
   std::optional<Deadlines> deadlines_;  // With an origin.
   PatientParties patient_parties_;
-  io::Timer extension_timer_;
+  io::Timer owners_timer_;
+  // Writes are born anew at the first time, unless they were born by the second.
+  Instant owners_heard_at_;
+  Instant missed_owner_at_ = Instant::min();
+  size_t resent_size_ = 0;  // Of the attempts in flight at writes that have been overtaken.
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;
   uint64_t started_count_ = 0;

@@ -65,6 +65,8 @@ class Caller final : Channel::Receiver {
   // Whether there is a connection, perhaps still being made, and whether it has been made.
   bool open() const { return channel_.has_value(); }
   bool connected() const { return channel_ && channel_->stream().ever_connected(); }
+  // Requires a connection: see io::Stream::wire_version().
+  uint16_t wire_version() const { return channel_->stream().wire_version(); }
   // Over all connections. The size includes a reply that has partly arrived.
   uint64_t reply_count() const { return reply_count_; }
   uint64_t calls_size() const { return calls_size_; }

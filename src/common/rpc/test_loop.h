@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "common/io/loop/loop.h"
@@ -24,6 +25,7 @@ class TestLoop final : public io::Loop {
     ++dial_counts[endpoint.address];
     Connection& connection = connections_.emplace_back();
     connection.address = endpoint.address;
+    connection.wire_version = wire_version;
     return std::make_unique<Handle>(connection, connection.ends[0]);
   }
 
@@ -68,6 +70,8 @@ class TestLoop final : public io::Loop {
   std::map<std::string, int> dial_counts;
   Duration clock_error{};
   size_t request_bytes_per_10ms = SIZE_MAX;  // Of each connection.
+  // Of new connections, once they are made. Without it they speak the newest from the start.
+  std::optional<uint16_t> wire_version;
 
  private:
   struct End {
@@ -86,6 +90,7 @@ class TestLoop final : public io::Loop {
     End ends[2];  // The dialler's first.
     bool connected = false;
     bool broken = false;
+    std::optional<uint16_t> wire_version;
     absl::Status reason = absl::UnavailableError("connection refused or broken");
   };
 
@@ -100,6 +105,10 @@ class TestLoop final : public io::Loop {
     size_t unsent() const override { return end.output.size(); }
     void Pause(bool paused) override { end.has_news |= std::exchange(end.paused, paused); }
     bool ever_connected() const override { return connection.connected; }
+    uint16_t wire_version() const override {
+      if (!connection.wire_version) return io::kWireVersion;
+      return connection.connected ? *connection.wire_version : io::kWireVersionMin;
+    }
 
     Connection& connection;
     End& end;

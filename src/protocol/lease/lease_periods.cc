@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/base/counter.h"
 
 namespace weir::lease {
@@ -12,6 +14,7 @@ namespace {
 constexpr Duration kSpacingMax = 250ms;
 // A witness that is later may be dead, and requests must not wait for it.
 constexpr Duration kRegularsPatience = 10ms;
+constexpr size_t kEndedCountMax = 256;
 
 Counter fences("weir_lease_fences_total",
                "Times that this node was fenced for having lost its lease");
@@ -45,7 +48,22 @@ LeasePeriod LeasePeriods::UnbrokenSince(Instant time) const {
 LeasePeriod LeasePeriods::OfConnection(Instant opened_after, Instant now) const {
   const bool held_up =
       door_ && (door_->last() <= now - length_ || opened_after < door_stalled_until_.load());
-  return held_up ? kNoLeasePeriod : UnbrokenSince(opened_after);
+  if (held_up) return kNoLeasePeriod;
+  if (const LeasePeriod current = UnbrokenSince(opened_after); current != kNoLeasePeriod)
+    return current;
+  const std::lock_guard lock(mutex_);
+  const auto later = std::ranges::upper_bound(ended_, opened_after, {}, &Ended::began);
+  return later == ended_.begin() ? kNoLeasePeriod : std::prev(later)->lease_period;
+}
+
+std::optional<Instant> LeasePeriods::ExpiryOf(LeasePeriod lease_period) const {
+  const Standing now = standing();
+  if (lease_period != kNoLeasePeriod && lease_period == now.lease_period) return now.expiry;
+  const std::lock_guard lock(mutex_);
+  const auto ended = std::ranges::lower_bound(ended_, lease_period, {}, &Ended::lease_period);
+  const bool is_known = ended != ended_.end() && ended->lease_period == lease_period &&
+                        ended->pause_count == pause_count();
+  return is_known ? ended->expiry : std::nullopt;
 }
 
 Instant LeasePeriods::ExpiryAfter(Instant contact_at) const {
@@ -62,14 +80,6 @@ LeasePeriods::Standing LeasePeriods::standing() const {
 std::vector<std::string> LeasePeriods::unreached() const {
   const std::lock_guard lock(mutex_);
   return unreached_;
-}
-
-void LeasePeriods::Hasten() {
-  if (hastened_.exchange(true)) return;
-  loop_.Post([this] {
-    hastened_ = false;
-    AskNow(Urgency::kHastened);
-  });
 }
 
 void LeasePeriods::AfterConfirming(Instant time, io::Loop& loop, Task then) {
@@ -197,9 +207,22 @@ void LeasePeriods::EndIfExpired() {
 
 // On any thread.
 void LeasePeriods::End() {
-  if (lease_period_.exchange(kNoLeasePeriod) == kNoLeasePeriod) return;
+  {
+    const std::lock_guard lock(mutex_);
+    Ended ended{lease_period_, began_, ExpiryAfter(contact_at_), pause_count()};
+    if (ended.lease_period == kNoLeasePeriod) return;
+    lease_period_ = kNoLeasePeriod;
+    // For the ranges that it did not cover, the silence before it has lasted until now.
+    if (!unreached_.empty()) {
+      ended.expiry = ended_.empty() ? std::nullopt : ended_.back().expiry;
+      if (!ended_.empty()) ended.pause_count = ended_.back().pause_count;
+    }
+    ended_.push_back(ended);
+    if (ended_.size() > kEndedCountMax) ended_.pop_front();
+  }
   fences.Add();
-  spdlog::info("this node has lost its lease, and refuses the writes that were sent until now");
+  spdlog::info(
+      "this node has lost its lease, and takes the writes that were sent until now for late");
 }
 
 }  // namespace weir::lease

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/lease/contact.h"
 #include "protocol/lease/pause_detector.h"
@@ -16,14 +19,22 @@ using LeasePeriod = uint64_t;
 // While it has none, and for writes that depend on no lease.
 inline constexpr LeasePeriod kNoLeasePeriod = 0;
 
-// The lease of a process that writes on behalf of others. Those may give up when it is frozen or
-// cut off, so a write must be logged within the lease period in which it was sent, or never.
+// When a Redis write began to wait, as far as its port can tell. Its client may give up 100 ms
+// later, so the write is due one lease's length after `at`, or at the expiry of its lease period if
+// that is sooner. Its owner logs it only if no other connection has used its keys since it was due.
+struct Birth {
+  Instant at;
+  LeasePeriod lease_period = kNoLeasePeriod;  // It was not sent before this one began.
+};
+
+// The lease of a process that writes on behalf of others. While it is frozen or cut off, their
+// writes may wait unseen, so it must know when each such silence began.
 //
 // A lease period lasts until `length` after the oldest sign of life on a write's way: the last
 // Pulse of each loop, and the last Contact with the replicas. All its contacts have the same
 // exceptions, and it covers no write to those ranges. One that has run out is never resumed.
 // Nothing here stops a write, since the process could freeze after any check: each write carries
-// the expiry and the exceptions to its owner, which does.
+// its due time and the exceptions to its owner, which does.
 //
 // A pause may also stop this process's clock. Only the witnesses' clocks show that, so a stretch
 // that too few of them span counts as such a pause. Those that answer first may have shared it, so
@@ -64,20 +75,22 @@ class LeasePeriods {
   void AskBriskly() { timer_.NoLaterThan(ticked_ + kBriskSpacing); }
 
   // The rest is thread-safe.
+  Duration length() const { return length_; }
   LeasePeriod current() const { return lease_period_; }
   // The current lease period if it had begun by then, and otherwise kNoLeasePeriod.
   LeasePeriod UnbrokenSince(Instant time) const;
-  // The same, for a connection that the door has just passed on.
+  // For a connection that the door has just passed on: the last lease period to begin before it was
+  // opened. kNoLeasePeriod if that is unknown, or if the door kept it waiting.
   LeasePeriod OfConnection(Instant opened_after, Instant now) const;
   Standing standing() const;
+  // Nothing if this clock may have stood still since then, or if it has been forgotten.
+  std::optional<Instant> ExpiryOf(LeasePeriod lease_period) const;
   // Of the latest lease period's contacts.
   std::vector<std::string> unreached() const;
   // Whether it has a lease that covers any range.
   bool MayWrite(Instant now) const { return standing().expiry > now && !stranded_; }
   // For longer than a stall of the machine explains.
   bool HasLongLapsed(Instant now) const { return contact_at_.load() + length_ + 1s < now; }
-  // Asks at once.
-  void Hasten();
   // Up to then, every pause that stopped this clock has been counted.
   Instant confirmed() const { return confirmed_; }
   uint64_t pause_count() const { return pause_count_; }
@@ -89,6 +102,13 @@ class LeasePeriods {
     Instant time;
     io::Loop* loop;
     Task then;
+  };
+
+  struct Ended {
+    LeasePeriod lease_period = kNoLeasePeriod;
+    Instant began;
+    std::optional<Instant> expiry;
+    uint64_t pause_count = 0;  // When the expiry was fixed.
   };
 
   void AskNow(Urgency urgency);
@@ -136,16 +156,18 @@ class LeasePeriods {
   std::atomic<uint64_t> pause_count_ = 0;
   std::atomic<bool> stranded_ = false;
   std::atomic<Instant> door_stalled_until_ = Instant::min();
-  std::atomic<bool> hastened_ = false;
-  mutable std::mutex mutex_;  // Guards the rest, which only the loop changes.
-  std::vector<std::string> unreached_;
+  mutable std::mutex mutex_;            // Guards the rest, and each end of a lease period.
+  std::vector<std::string> unreached_;  // Only the loop changes it.
+  std::deque<Ended> ended_;             // The latest, in order.
 };
 
-// Tells a router in which lease period the writes that it is given next were sent. It belongs to
-// one loop.
+// Tells a router about the writes that it is given next. It belongs to one loop.
 struct Origin {
   LeasePeriods& lease_periods;
-  LeasePeriod lease_period = kNoLeasePeriod;
+  // Inside the callback of a long command's write, it is when that was last born anew.
+  Birth birth;
+  // The command is expected to outlast its due time: see client::Writes.
+  bool is_long = false;
 };
 
 }  // namespace weir::lease

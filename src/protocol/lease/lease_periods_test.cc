@@ -103,6 +103,33 @@ TEST_F(LeasePeriodsTest, ALeasePeriodCoversTheSameRangesThroughout) {
   EXPECT_EQ(lease_periods_.unreached(), unreached_);
 }
 
+TEST_F(LeasePeriodsTest, AnExpiryIsRememberedUntilThisClockMayHaveStoodStill) {
+  const Instant expiry = lease_periods_.standing().expiry;
+  const Instant opened = now() + 500ms;
+  Freeze(1s);
+  Run(1s);
+  EXPECT_EQ(lease_periods_.ExpiryOf(1), expiry);
+  EXPECT_EQ(lease_periods_.ExpiryOf(2), lease_periods_.standing().expiry);
+  EXPECT_EQ(lease_periods_.OfConnection(opened, now()), 1);
+
+  their_lead_ += 100ms;
+  Run(1s);
+  EXPECT_EQ(lease_periods_.ExpiryOf(1), std::nullopt);
+  EXPECT_EQ(lease_periods_.ExpiryOf(2), std::nullopt);
+  EXPECT_EQ(lease_periods_.ExpiryOf(kNoLeasePeriod), std::nullopt);
+}
+
+TEST_F(LeasePeriodsTest, OneWithExceptionsEndsAsPartOfTheSilenceBeforeIt) {
+  const Instant expiry = lease_periods_.standing().expiry;
+  unreached_ = {"b", "c"};
+  questions_.clear();
+  Run(1s);
+  unreached_ = {};
+  Run(1s);
+  ASSERT_EQ(lease_periods_.current(), 3);
+  EXPECT_EQ(lease_periods_.ExpiryOf(2), expiry);
+}
+
 TEST_F(LeasePeriodsTest, ALoopThatStandsStillEndsTheLeasePeriod) {
   lease_periods_.Watch(other_);
   Run(1s);
@@ -187,7 +214,7 @@ TEST_F(LeasePeriodsTest, TheRestartOfTheOnlyWitnessCountsAsAPause) {
 
 TEST_F(LeasePeriodsTest, AFreezeInsideATurnIsNoticed) {
   const Instant expiry = lease_periods_.standing().expiry;
-  lease_periods_.Hasten();
+  lease_periods_.AfterConfirming(now(), *this, [] {});
   Run(1ms);
   frozen_in_turn_ = expiry - now();
   Answer();

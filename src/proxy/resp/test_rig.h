@@ -109,7 +109,8 @@ class FakeStore : public Store {
     Transact({&step, 1}, [done](Status status, auto /*outcomes*/) { done(status); });
   }
   void Transact(std::span<const Operation> steps, TransactionCallback done) override {
-    Pending& pending = Add(steps, wire::Validate(steps), std::move(done));
+    const Status validity = wire::Validate(steps);
+    Pending& pending = Add(steps, validity.ok() ? admit_write() : validity, std::move(done));
     for (const Operation& step : steps) pending.ordered_keys.emplace(step.key);
   }
   void Get(std::string_view key, GetCallback done) override {
@@ -168,6 +169,7 @@ class FakeStore : public Store {
   }
   void OpenFeed(const FeedQuery& /*query*/, OpenCallback done) override { Expire(std::move(done)); }
   void ReadFeed(const FeedRead& /*read*/, FeedCallback done) override { Expire(std::move(done)); }
+  void ActFor(uint64_t for_party) override { party = for_party; }
 
   // Applies one of the unanswered operations, or fails it, or else answers it.
   void Step(size_t index, Status status = {}) {
@@ -198,6 +200,9 @@ class FakeStore : public Store {
     return static_cast<const FakeStore&>(store).read_at_;
   }
   size_t pending_count() const { return pending_.size(); }
+
+  uint64_t party = 0;
+  std::function<Status()> admit_write = [] { return Status{}; };
 
   using Data = std::map<std::string, std::string, std::less<>>;
   template <class Callback>

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "common/base/types.h"
@@ -26,6 +27,9 @@ class Loop {
 
   // Monotonic; read at the start of the turn.
   Instant now() const { return now_; }
+  // When the turn before began. Input that had arrived by then was offered in that turn, unless its
+  // stream was paused or had more than its share.
+  Instant previous_turn() const { return previous_turn_; }
   // The same clock, read afresh. The process may have been frozen since the turn began.
   virtual Instant ExactNow() const { return now_; }
   // Monotonic too, but it also counts any time for which the machine knows that it slept.
@@ -68,7 +72,7 @@ class Loop {
 
  protected:
   size_t peer_count() const { return peer_count_; }
-  void BeginTurn(Instant now) { now_ = now; }
+  void BeginTurn(Instant now) { previous_turn_ = std::exchange(now_, now); }
   // Runs due timers, then deferred tasks, those deferred meanwhile included.
   void FinishTurn();
   void RunDeferred();
@@ -90,6 +94,7 @@ class Loop {
   friend class Timer;
 
   Instant now_;
+  Instant previous_turn_;
   uint64_t request_count_ = 0;
   size_t peer_count_ = 0;
   Instant hurried_until_;

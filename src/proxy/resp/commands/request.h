@@ -51,7 +51,7 @@ struct Request {
   std::string_view greatest_key;
   size_t value_count = 0;  // How many values the store will return; 1 for a scan.
 
-  lease::LeasePeriod lease_period = lease::kNoLeasePeriod;  // In which a write was sent.
+  lease::Birth birth;  // Of a write.
 
   // Kept by the pipeline.
   LongReply early;  // What a RANGE or an MGET has been given so far.

@@ -115,7 +115,7 @@ size_t Connection::OnData(std::string_view bytes) {
     if (session_.authenticated) last_progress_ = shared_.loop.now();
     return bytes.size();
   }
-  fence_.OnReceived(bytes);
+  fence_.OnReceived(bytes, next_start_);
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();
@@ -158,6 +158,7 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     if (!HasRoom() || IsCutOff()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
     if (!next_) {
+      if (fence_.Holds(parsed_size_)) return Wait::kFence;
       if (parser_.word_count_so_far() >= Request::kLongCount && !visit.HasTimeForLongStep())
         return Wait::kTurn;
       const size_t size_before = input.size();
@@ -170,14 +171,13 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     const bool is_long = next_->is_long();
     if (is_long && !visit.HasTimeForLongStep()) return Wait::kTurn;
     if (next_->is_write()) {
-      const InputFence::Verdict verdict = fence_.Judge(next_start_);
+      const InputFence::Verdict verdict = fence_.Judge(next_start_, next_end_, next_->birth);
       if (verdict == InputFence::Verdict::kWait) return Wait::kFence;
       if (verdict == InputFence::Verdict::kRefuse) {
         refused_for_lease.Add();
         RefuseNext(kFenced);
         continue;
       }
-      next_->lease_period = fence_.lease_period();
     }
     if (AdmitNext(visit)) Submit(std::move(next_));
     if (next_) return Wait::kLaneRoom;
@@ -400,6 +400,7 @@ void Connection::PauseOrRead() {
   const bool reads = ShouldRead();
   if (!reads && IsServed()) backlog_.OnOverflow(shared_.loop.now());
   stream_->Pause(!reads);
+  fence_.OnPause(!reads);
 }
 
 void Connection::CountInput() {
@@ -413,7 +414,9 @@ bool Connection::IsServed() const {
 
 bool Connection::ShouldRead() const {
   if (wait_ == Wait::kInput || session_.quitting || input_.size() < kReadAheadSize) return true;
-  if (IsServed() && session_.bulk != true && input_.size() < kTimedInputSize &&
+  // The fence takes unread input for a backlog of old bytes, so it must not cause any itself.
+  const bool is_wanted = wait_ == Wait::kFence || (IsServed() && session_.bulk != true);
+  if (is_wanted && input_.size() < kTimedInputSize &&
       shared_.input_size < shared_.options.held_size_max / kTimedInputDivisor) {
     return true;
   }

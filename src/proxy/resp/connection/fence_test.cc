@@ -1,8 +1,7 @@
-// What a connection does when the node's lease has had a break.
+// When a connection takes its writes to be born, above all after a break in the node's lease.
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "proxy/resp/test_rig.h"
 
@@ -15,10 +14,15 @@ using testing::Pair;
 constexpr std::string_view kRefusal =
     "-BUSY the node lost its lease, perhaps after this was sent\r\n";
 
+// Unless `is_contended_` is cleared, the store refuses old writes, in the port's own words.
 class Fence : public testing::Test {
  protected:
   Fence() {
     rig_.server = Server::Create(rig_.loop, rig_.store, {.origin = &origin_});
+    rig_.store.admit_write = [this] {
+      if (!is_contended_ || origin_.birth.lease_period == lease_periods_.current()) return Status{};
+      return Status{Status::Code::kBusy, kRefusal.substr(6, kRefusal.size() - 8)};
+    };
     Run(3s);
     peer_ = &rig_.Connect();
     EXPECT_EQ(Ask("SET k first\r\n"), "+OK\r\n");
@@ -44,6 +48,7 @@ class Fence : public testing::Test {
 
   Rig rig_;
   bool in_reach_ = true;
+  bool is_contended_ = true;
   lease::LeasePeriods lease_periods_{rig_.loop, 90ms, [this](Instant asked, auto /*urgency*/) {
                                        if (in_reach_) lease_periods_.OnContact({asked});
                                      }};
@@ -56,7 +61,29 @@ TEST_F(Fence, TheFirstInputIsOldHoweverLateItComes) {
   Run(10s);
   EXPECT_EQ(Ask("SET k old\r\nGET k\r\n"), std::string(kRefusal) + "$5\r\nfirst\r\n");
   EXPECT_EQ(Ask("SET k new\r\n"), "+OK\r\n");
-  EXPECT_EQ(origin_.lease_period, 2);
+  EXPECT_EQ(origin_.birth.lease_period, 2);
+}
+
+TEST_F(Fence, OldInputIsPassedOnAsFromBeforeTheFirstBreak) {
+  is_contended_ = false;
+  Partition();
+  Partition();
+  EXPECT_EQ(Ask("SET k old\r\n"), "+OK\r\n");
+  EXPECT_EQ(origin_.birth.lease_period, 1);
+}
+
+TEST_F(Fence, SoIsACommandThatBeganThen) {
+  Ask("SET k");
+  Partition();
+  Ask(" ol");
+  EXPECT_EQ(Ask("d\r\n"), kRefusal);
+}
+
+TEST_F(Fence, TheWriteAfterAPoolsPingIsNew) {
+  Partition();
+  peer_->unsent.Append("PING\r\n");
+  while (peer_->received.empty()) Run(1ms);
+  EXPECT_EQ(Ask("SET k new\r\n"), "+PONG\r\n+OK\r\n");
 }
 
 TEST_F(Fence, SoIsWhatTheClientHadQueuedBehindIt) {
@@ -117,7 +144,8 @@ TEST_F(Fence, ASteadyWriterOfLargeValuesIsServedAgain) {
   }
 }
 
-TEST_F(Fence, OpenBugAWriterWhoseCommandsFillTheirPacketsIsServedAgain) {
+TEST_F(Fence, AWriterWhoseCommandsFillTheirPacketsIsServedIfItsKeysAreItsOwn) {
+  is_contended_ = false;
   Partition();
   const std::string_view command = "SET k new\r\n";
   peer_->inflow.packet_size_max = command.size();
@@ -128,7 +156,9 @@ TEST_F(Fence, OpenBugAWriterWhoseCommandsFillTheirPacketsIsServedAgain) {
     peer_->Exchange();
     Run(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig_.store.data["k"], "new"), "first");
+  Run(1s);
+  EXPECT_EQ(rig_.store.data["k"], "new");
+  EXPECT_THAT(peer_->received, testing::Not(testing::HasSubstr("BUSY")));
 }
 
 TEST_F(Fence, AClientThatTheWindowHoldsBackHasNotPaused) {
@@ -193,10 +223,68 @@ TEST_F(Fence, AWriteThatWaitedBehindAReadKeepsItsLeasePeriod) {
   rig_.Turn(1s);
   rig_.Turn();
   ASSERT_EQ(lease_periods_.current(), 2);
-  origin_.lease_period = 2;
+  origin_.birth.lease_period = 2;
   Run(2ms);
-  EXPECT_EQ(rig_.store.data["k"], "old");  // The real store would refuse it.
-  EXPECT_EQ(origin_.lease_period, 1);
+  EXPECT_EQ(rig_.store.data["k"], "first");
+  EXPECT_EQ(origin_.birth.lease_period, 1);
+}
+
+TEST_F(Fence, AWriteIsBornBeforeAShortStallInWhichItMayHaveCome) {
+  const Instant stalled = rig_.loop.now();
+  peer_->unsent.Append("SET k new\r\n");
+  rig_.Turn(60ms);
+  EXPECT_EQ(origin_.birth.at, stalled);
+}
+
+TEST_F(Fence, WaitingAtThePortMakesNoWriteYounger) {
+  constexpr int kCount = 50'000;  // More than the port reads while the store stands still.
+  std::vector<Instant> births;
+  rig_.store.admit_write = [&] {
+    births.push_back(origin_.birth.at);
+    return Status{};
+  };
+  peer_->packet_size = 16 * kKiB;
+  for (int count = 0; count < kCount; ++count)
+    peer_->unsent.Append(fmt::format("SET {} {}\r\n", count, std::string(100, 'v')));
+  while (!peer_->paused) rig_.Turn(1ms);
+  const Instant paused = rig_.loop.now();
+  const size_t read_count = kCount - peer_->unsent.size() / 110;
+  for (int turn = 0; turn < 500; ++turn) rig_.Turn(1ms);
+  Run(2s);
+  ASSERT_EQ(births.size(), kCount);
+  EXPECT_LE(births[read_count - 1000], paused);
+}
+
+TEST_F(Fence, ASlowCommandIsBornWithItsLastByte) {
+  for (int count = 0; count < 1000; ++count) {
+    peer_->unsent.Append(count == 0 ? "SET k " : "v");
+    Run(2ms);
+  }
+  const Instant finished = rig_.loop.now();
+  EXPECT_EQ(Ask("\r\n"), "+OK\r\n");
+  EXPECT_EQ(origin_.birth.at, finished);
+}
+
+TEST_F(Fence, AConnectionIsAnotherPartyAfterAWriteInDoubt) {
+  const uint64_t party = rig_.store.party;
+  EXPECT_EQ(Ask("GET k\r\n"), "$5\r\nfirst\r\n");
+  EXPECT_EQ(rig_.store.party, party);
+  peer_->unsent.Append("SET k doubtful\r\nRANGE a z\r\n");
+  rig_.Turn(1ms);
+  rig_.store.AnswerAll({Status::Code::kUnknown, "no answer"});
+  Run(2ms);
+  EXPECT_NE(rig_.store.party, party);
+}
+
+TEST_F(Fence, ASearchDoesNotTakeItsOwnRestForABacklog) {
+  Partition();
+  for (int turn = 0; turn < 500; ++turn) {
+    for (int count = 0; count < 50; ++count)
+      peer_->unsent.Append(fmt::format("SET k{} {}\r\n", count, std::string(50, 'v')));
+    Run(1ms);
+    peer_->inflow.unread = peer_->unsent.size();
+  }
+  EXPECT_EQ(origin_.birth.lease_period, 2);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "proxy/resp/connection/input_fence.h"
 
+#include <algorithm>
+
 namespace weir::resp {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr int kRoundCountMax = 8;
 constexpr size_t kBulkRoundSize = 64 * kKiB;
 // Four times what Linux lets a client queue by default.
 constexpr size_t kQueuedSizeMax = 16 * kMiB;
+constexpr Duration kMarkSpacing = 1ms;
+constexpr size_t kMarkCountMax = 256;
 
 bool WereFull(const io::Stream::Inflow& before, const io::Stream::Inflow& after) {
   const uint64_t room = (after.packet_count - before.packet_count) * after.packet_size_max;
@@ -34,24 +38,82 @@ InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
       lease_period_(lease_periods != nullptr
                         ? lease_periods->OfConnection(stream.opened_after(), loop.ExactNow())
                         : lease::kNoLeasePeriod),
+      found_(lease_period_),
+      last_arrival_(loop.now()),
       timer_(loop, [this] { EndRound(); }) {}
 
-void InputFence::OnReceived(std::string_view bytes) {
+void InputFence::OnReceived(std::string_view bytes, uint64_t judged) {
+  if (lease_periods_ == nullptr) return;
+  if (received_ >= old_end_) lease_period_ = found_;
+  DropMarksBefore(judged);
+  AddMark({received_, {DateInput(), lease_period_}});
   received_ += bytes.size();
   if (!bytes.empty()) ends_with_line_ = bytes.back() == '\n';
   if (!IsCurrent()) BeginSearch(bytes.size());
 }
 
-InputFence::Verdict InputFence::Judge(uint64_t offset) {
-  if (offset < old_end_) return Verdict::kRefuse;
-  if (IsCurrent()) return Verdict::kBegin;
-  BeginSearch(received_ - offset);
-  return Verdict::kWait;
+void InputFence::OnPause(bool paused) {
+  if (paused) {
+    paused_until_ = Instant::max();
+  } else if (paused_until_ == Instant::max()) {
+    paused_until_ = loop_.ExactNow();
+  }
+}
+
+// The kernel dates only the last of the bytes. The first came after the socket was last read empty.
+Instant InputFence::DateInput() {
+  const Instant arrival = loop_.now() - stream_.input_age();
+  const Instant arrival_before = std::exchange(last_arrival_, arrival);
+  return std::min(arrival, arrival <= paused_until_ ? arrival_before : loop_.previous_turn());
+}
+
+// Input without a mark of its own counts as having come with the last.
+void InputFence::AddMark(Mark mark) {
+  if (!marks_.empty() && marks_.back().birth.lease_period == mark.birth.lease_period &&
+      std::chrono::abs(mark.birth.at - marks_.back().birth.at) < kMarkSpacing) {
+    marks_.back().birth.at = std::min(marks_.back().birth.at, mark.birth.at);
+    return;
+  }
+  if (marks_.size() == kMarkCountMax) {
+    for (size_t kept = 0; kept < kMarkCountMax / 2; ++kept) {
+      const Instant at = std::min(marks_[2 * kept].birth.at, marks_[2 * kept + 1].birth.at);
+      marks_[kept] = marks_[2 * kept];
+      marks_[kept].birth.at = at;
+    }
+    marks_.resize(kMarkCountMax / 2);
+  }
+  marks_.push_back(mark);
+}
+
+void InputFence::DropMarksBefore(uint64_t offset) {
+  if (marks_.size() < 2 || marks_[1].start > offset) return;
+  marks_.erase(marks_.begin(), std::ranges::upper_bound(marks_, offset, {}, &Mark::start) - 1);
+}
+
+// Its client cannot have given up before it had sent the last byte.
+InputFence::Verdict InputFence::Judge(uint64_t start, uint64_t end, lease::Birth& birth) {
+  if (lease_periods_ == nullptr) return Verdict::kBegin;
+  if (timer_.armed() && end > old_end_) return Verdict::kWait;
+  const lease::LeasePeriod current = lease_periods_->current();
+  if (current == lease::kNoLeasePeriod) {
+    if (end <= refused_end_) return Verdict::kRefuse;
+    // After a stall, the lease is back within a round.
+    BeginSearch(0);
+    return Verdict::kWait;
+  }
+  DropMarksBefore(start);
+  birth = marks_.front().birth;
+  if (marks_.size() > 1 && marks_[1].start < end)
+    birth.at = (std::ranges::lower_bound(marks_, end, {}, &Mark::start) - 1)->birth.at;
+  return birth.lease_period == current || lease_periods_->ExpiryOf(birth.lease_period)
+             ? Verdict::kBegin
+             : Verdict::kRefuse;
 }
 
 void InputFence::BeginSearch(uint64_t size) {
   if (timer_.armed()) return;
   sought_ = lease_periods_->current();
+  old_end_ = std::max(old_end_, received_ - size);
   inflow_ = stream_.Acknowledge();
   search_start_ = round_start_ = received_ + inflow_.unread;
   round_count_ = whole_round_count_ = 0;
@@ -80,15 +142,17 @@ void InputFence::EndRound() {
     const bool is_whole = ends_with_line_ && !backed_up && !MayBeCut(size, inflow_);
     whole_round_count_ = is_whole ? whole_round_count_ + 1 : 0;
   }
+  if (lease_periods_->current() == lease::kNoLeasePeriod) refused_end_ = arrived;
   const bool overdue = size > 0 && round_count_ >= kRoundCountMax;
   const bool caught_up =
       !backed_up &&
       (packets_full_ ? now - flowed_at_ >= kLongPause || whole_round_count_ >= kRoundCountMax
                      : size == 0 || (overdue && size < kBulkRoundSize));
   if (sought_ == lease::kNoLeasePeriod || caught_up || arrived >= search_start_ + kQueuedSizeMax) {
-    lease_period_ = lease_periods_->UnbrokenSince(inflow_.last_arrival) == sought_
-                        ? sought_
-                        : lease::kNoLeasePeriod;
+    if (sought_ != lease::kNoLeasePeriod &&
+        sought_ == lease_periods_->UnbrokenSince(inflow_.last_arrival)) {
+      found_ = sought_;
+    }
     old_end_ = arrived;
   } else {
     BeginRound();

@@ -1,19 +1,23 @@
 #pragma once
 
+#include <vector>
+
 #include "common/io/loop/loop.h"
 #include "protocol/lease/lease_periods.h"
 
 namespace weir::resp {
 
-// Finds the place in a connection's input from which all was sent in the current lease period.
+// Gives each write in a connection's input its lease::Birth. For that it must find the place from
+// which all was sent in the current lease period. What comes before that is old: it keeps the
+// connection's last lease period, and so was due when that ran out.
 //
 // Older bytes need not be in the socket when the lease period begins. After a partition, the
 // client's TCP may resend them at any later time, and what it has queued behind them follows within
 // a round trip. So the first input after a break counts as old, whenever it comes, and so does all
-// that follows it without a pause. Replies are held back meanwhile, which makes a client that waits
-// for them pause. One that never does has caught up once it has been read for a while, and its
-// packets are no longer full, or keep ending with its commands. What had arrived before the lease
-// period began is old too, but shows nothing about the rest.
+// that follows it without a pause. Commands are held back meanwhile, which makes a client that
+// waits for their replies pause. One that never does has caught up once it has been read for a
+// while, and its packets are no longer full, or keep ending with its commands. What had arrived
+// before the lease period began is old too, but shows nothing about the rest.
 class InputFence {
  public:
   enum class Verdict : uint8_t { kBegin, kRefuse, kWait };
@@ -22,19 +26,31 @@ class InputFence {
   InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
              Task on_moved);
 
-  void OnReceived(std::string_view bytes);
+  // No write that starts before the offset `judged` will be asked about.
+  void OnReceived(std::string_view bytes, uint64_t judged);
+  void OnPause(bool paused);
   void OnClosed() { timer_.Cancel(); }
 
-  // For a write whose first byte has that offset in the input.
-  Verdict Judge(uint64_t offset);
-  // In which a write that may begin was sent.
-  lease::LeasePeriod lease_period() const { return lease_period_; }
+  // Whether the command at that offset in the input must wait. Without a lease, reads need not.
+  bool Holds(uint64_t offset) const {
+    return timer_.armed() && offset >= old_end_ && sought_ != lease::kNoLeasePeriod;
+  }
+  // For a write between those offsets. Sets the birth of one that may begin.
+  Verdict Judge(uint64_t start, uint64_t end, lease::Birth& birth);
 
  private:
+  // The input from that offset until the next mark's.
+  struct Mark {
+    uint64_t start = 0;
+    lease::Birth birth;
+  };
+
   bool IsCurrent() const {
-    return lease_periods_ == nullptr ||
-           (lease_period_ != lease::kNoLeasePeriod && lease_period_ == lease_periods_->current());
+    return found_ != lease::kNoLeasePeriod && found_ == lease_periods_->current();
   }
+  Instant DateInput();
+  void AddMark(Mark mark);
+  void DropMarksBefore(uint64_t offset);
   // `size` is that of the latest input.
   void BeginSearch(uint64_t size);
   void BeginRound();
@@ -44,10 +60,15 @@ class InputFence {
   const lease::LeasePeriods* const lease_periods_;
   io::Stream& stream_;
   Task on_moved_;
-  lease::LeasePeriod lease_period_;
+  lease::LeasePeriod lease_period_;  // Of the latest input.
+  lease::LeasePeriod found_;         // Of that from `old_end_` on, unless a search says otherwise.
+  std::vector<Mark> marks_;
+  Instant last_arrival_;
+  Instant paused_until_ = Instant::min();
   // Offsets in the input.
   uint64_t received_ = 0;
   uint64_t old_end_ = 0;
+  uint64_t refused_end_ = 0;     // Writes before it have waited for a lease in vain.
   bool ends_with_line_ = false;  // What was received.
 
   // The search, which lasts while the timer is armed. These offsets count unread input too.

@@ -40,6 +40,8 @@ constexpr size_t kGatheredCountMax = 64;
 constexpr size_t kGatheredSizeMax = 32 * kKiB;
 // Since their arrival, so that gathering makes no write late.
 constexpr Duration kGatherPatience = 30ms;
+// A write with more steps may take its owner longer than it has until it is due.
+constexpr size_t kPromptStepCountMax = 1000;
 constexpr size_t kPrefetchSizeMax = 512;
 // A FEED READ that blocks looks this often whether it is still wanted.
 constexpr uint64_t kFeedWaitMs = 1000;
@@ -349,7 +351,24 @@ void Pipeline::TryToSendEarly(PendingReply& read) {
 // The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
 Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
   const size_t load = pending_reply.kind == Kind::kExists ? load_ : pending_reply.load;
-  return !pending_reply.is_write() && load > Quota::kSmallSize ? large_store_ : store_;
+  Store& store = !pending_reply.is_write() && load > Quota::kSmallSize ? large_store_ : store_;
+  store.ActFor(party_);
+  return store;
+}
+
+void Pipeline::SetOrigin(lease::Birth birth, bool is_long) {
+  if (origin_ == nullptr) return;
+  origin_->birth = birth;
+  origin_->is_long = is_long;
+}
+
+// A write in doubt is no longer ordered here, so this connection's next requests must count against
+// it like anybody's.
+void Pipeline::ChangeParty() {
+  const bool was_patient = patient_;
+  SetPatient(false);
+  party_ = loop_.Random();
+  SetPatient(was_patient);
 }
 
 void Pipeline::Send(PendingReply& pending_reply) {
@@ -365,9 +384,10 @@ void Pipeline::Send(PendingReply& pending_reply) {
   pending_reply.leader = &pending_reply;
   AddLaneLoad(pending_reply);
   Store& store = StoreFor(pending_reply);
-  store.ActFor(party_);
-  if (origin_ != nullptr && pending_reply.is_write())
-    origin_->lease_period = pending_reply.request->lease_period;
+  if (pending_reply.is_write()) {
+    const Request& request = *pending_reply.request;
+    SetOrigin(request.birth, request.plan.steps.size() > kPromptStepCountMax);
+  }
   // Each callback is two pointers, which std::function holds without allocating.
   switch (pending_reply.kind) {
     case Kind::kGet:
@@ -387,7 +407,8 @@ void Pipeline::Send(PendingReply& pending_reply) {
     case Kind::kScan:
       return SendScan(pending_reply);
     case Kind::kEraseRange:
-      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start);
+      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start,
+                       pending_reply.request->birth);
   }
 }
 
@@ -425,16 +446,23 @@ void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Va
   OnOutcomes(read, status, {&outcome, 1});
 }
 
-// Unlike Store::EraseRange(), it writes to every range for this party and in the same lease period.
-void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
+// Unlike Store::EraseRange(), it writes to every range for this party and with the command's birth.
+// The later parts are born anew, unless the client has hung up, and so may have given up.
+void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start, lease::Birth birth) {
   const Bounds& keys = pending_reply.request->plan.scan->bounds;
   const Operation step{Operation::Kind::kEraseRange, start, keys.end};
   store_.ActFor(party_);
-  if (origin_ != nullptr) origin_->lease_period = pending_reply.request->lease_period;
-  store_.Transact({&step, 1}, [this, &pending_reply, has_begun = start != keys.start](
+  const bool has_begun = start != keys.start;
+  const bool is_long = has_begun && may_block_ && !dropping_;
+  SetOrigin(is_long ? birth : pending_reply.request->birth, is_long);
+  store_.Transact({&step, 1}, [this, &pending_reply, has_begun, is_long](
                                   Status status, std::span<const Outcome> outcomes) {
     if (status.ok() && !outcomes[0].new_value.empty()) {
-      if (!cuts_erases_) return SendErase(pending_reply, outcomes[0].new_value);
+      if (!cuts_erases_) {
+        return SendErase(
+            pending_reply, outcomes[0].new_value,
+            is_long && origin_ != nullptr ? origin_->birth : pending_reply.request->birth);
+      }
       status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
     }
     if (!status.ok() && has_begun) status.code = Status::Code::kUnknown;
@@ -468,7 +496,7 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
 // The owner then takes of each value only what its step wants.
 void Pipeline::ReadByTransaction(PendingReply& read) {
   store_.ActFor(party_);
-  if (origin_ != nullptr) origin_->lease_period = lease::kNoLeasePeriod;
+  SetOrigin({}, /*is_long=*/false);
   SendTransaction(read);
 }
 
@@ -654,6 +682,7 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
   Buffer& out = leaves_now ? sink_.Output() : pending_reply.reply;
   const size_t size_before = out.size();
   pending_reply.failed = !status.ok();
+  if (status.code == Status::Code::kUnknown) ChangeParty();
   if (patient_ && pending_reply.in_flight) {
     status.code == Status::Code::kBusy
         ? load_window_.OnRefusal(load_)

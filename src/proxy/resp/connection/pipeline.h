@@ -141,7 +141,10 @@ class Pipeline {
   void FinishRide(PendingReply& rider);
   void TryToSendEarly(PendingReply& read);
 
+  // It acts for this connection until another uses it.
   Store& StoreFor(const PendingReply& pending_reply) const;
+  void SetOrigin(lease::Birth birth, bool is_long);
+  void ChangeParty();
   void Send(PendingReply& pending_reply);
   void SendGet(PendingReply& pending_reply, Store& store);
   void OnValue(PendingReply& read, const Store& store, Status status, Value value);
@@ -149,7 +152,7 @@ class Pipeline {
   void ReadByTransaction(PendingReply& read);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
-  void SendErase(PendingReply& pending_reply, std::string_view start);
+  void SendErase(PendingReply& pending_reply, std::string_view start, lease::Birth birth);
   void ReadFeed(PendingReply& pending_reply);
   void ListKeys(PendingReply& pending_reply);
   void FindCursor(PendingReply& pending_reply);
@@ -182,7 +185,8 @@ class Pipeline {
   CursorExchange* const cursors_;
   const bool store_has_user_;
 
-  const uint64_t party_ = loop_.Random();
+  // Its own requests do not count against its late writes, as they are ordered here.
+  uint64_t party_ = loop_.Random();
   Window window_;
   LoadWindow load_window_;
   // The pending replies that follow others, in order. Nothing is retired before they have been

@@ -5,6 +5,7 @@ namespace weir::sim {
 FrontEnd::FrontEnd(World& world, Loop& loop, const std::vector<std::string>& witnesses,
                    Duration length, std::function<void()> on_silence)
     : world_(world),
+      loop_(loop),
       length_(length),
       on_silence_(std::move(on_silence)),
       witnesses_(loop, witnesses, [](const auto& /*nodes*/) {}),
@@ -12,8 +13,8 @@ FrontEnd::FrontEnd(World& world, Loop& loop, const std::vector<std::string>& wit
 
 // Without a lease, they belong to a lease period that is long over.
 void FrontEnd::Stamp() {
-  origin_.lease_period =
-      lease_periods_.current() != lease::kNoLeasePeriod ? lease_periods_.current() : UINT64_MAX;
+  const lease::LeasePeriod current = lease_periods_.current();
+  origin_.birth = {loop_.ExactNow(), current != lease::kNoLeasePeriod ? current : UINT64_MAX};
 }
 
 void FrontEnd::Ask(lease::LeasePeriods::Urgency urgency) {

@@ -15,7 +15,7 @@ class FrontEnd {
            std::function<void()> on_silence);
 
   void Watch(Loop& lane) { lease_periods_.Watch(lane); }
-  const lease::Origin& origin() const { return origin_; }
+  lease::Origin& origin() { return origin_; }
   // The writes that follow are sent now.
   void Stamp();
   // Whether the lease has been renewed, and a pause ruled out, since the last fault.
@@ -28,6 +28,7 @@ class FrontEnd {
   void Ask(lease::LeasePeriods::Urgency urgency);
 
   World& world_;
+  Loop& loop_;
   const Duration length_;
   std::function<void()> on_silence_;
   client::Witnesses witnesses_;

@@ -1,7 +1,5 @@
 // A proxy's client gives a write up after one lease period, and writes the key by another way.
 
-#include <gtest/gtest-spi.h>
-
 #include "testing/sim/actors/front_end.h"
 #include "testing/sim/checks/holding.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -50,6 +48,21 @@ class Stage {
       }
     }
   }
+  // The proxy and its witness keep their leases.
+  void CutOffTheOwnerAlone(Duration length) {
+    for (const Host* host : {&host_, &scene_.compute(1).host()}) {
+      network_.Cut(*host, scene_.compute(0).host(), scene_.now() + length);
+      network_.Cut(scene_.compute(0).host(), *host, scene_.now() + length);
+    }
+  }
+  // The witness then knows that it misses the range.
+  void MissTwoCopies(Duration length) {
+    for (const size_t index : {1, 2}) {
+      scene_.CutOff(scene_.compute(1), scene_.memory(index), length);
+      scene_.CutOff(scene_.memory(index), scene_.compute(1), length);
+    }
+    scene_.Pass(500ms);
+  }
   void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
 
   // As if they shared a machine, whose clock stands still too.
@@ -68,6 +81,12 @@ class Stage {
          Holding::Of(*scene_.memory(1).service()->Find(1)).set != moved; scene_.Pass(5us)) {
       ASSERT_LT(scene_.now(), end);
     }
+  }
+  void MoveACopyAfter(Duration delay) {
+    scene_.After(delay, [this] {
+      scene_.BeginCall(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}},
+                       [](const auto& result) { EXPECT_TRUE(result.ok()); });
+    });
   }
   void BringBackTheFirstRouteAfter(Duration delay) {
     scene_.Pass(delay);
@@ -98,16 +117,12 @@ class Stage {
     scene_.Pass(end - scene_.now() + 1s);
   }
 
-  std::string AfterAnAbandonedWrite() {
+  void AbandonAWrite() {
     Send("started");
     scene_.Pass(kLength);
     scene_.Put("trip", "completed");
     scene_.Pass(3s);
-    return scene_.Get("trip");
-  }
-
-  void AbandonAWrite() {
-    EXPECT_EQ(AfterAnAbandonedWrite(), "completed");
+    EXPECT_EQ(scene_.Get("trip"), "completed");
     EXPECT_EQ(outcome_, Status::Code::kBusy);
     Send("again");
     scene_.Pass(1s);
@@ -182,12 +197,28 @@ TEST_F(AbandonedWrites, NorIfItsLeaseOutlastsTheMove) {
   }
 }
 
-// journal/bugs/a-stale-route-misleads-the-fence.md
-TEST_F(AbandonedWrites, OpenBugNoneLandsIfTheirNodesHaveRestartedToo) {
+TEST_F(AbandonedWrites, NorIfTheirNodesHaveRestartedToo) {
   Stage stage;
   stage.MoveTwoCopiesUnseen(0, /*restarts_old_nodes=*/true);
-  const std::string last = stage.AfterAnAbandonedWrite();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last, "completed"), "started");
+  stage.AbandonAWrite();
+}
+
+// So it does not matter which replica sets a node believes in, or what it takes for a quorum.
+TEST_F(AbandonedWrites, NoneLandsThroughANodeThatMissesOnlyTheOwner) {
+  for (const bool moves_a_copy : {false, true}) {
+    Stage stage;
+    stage.CutOffTheOwnerAlone(1500ms);
+    if (moves_a_copy) stage.MoveACopyAfter(500ms);
+    stage.AbandonAWrite();
+  }
+}
+
+TEST_F(AbandonedWrites, NoneLandsWhenAMoveBringsItsRangeBackInReach) {
+  Stage stage;
+  stage.MissTwoCopies(2500ms);
+  stage.CutOffTheOwnerAlone(1500ms);
+  stage.MoveACopyAfter(500ms);
+  stage.AbandonAWrite();
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {

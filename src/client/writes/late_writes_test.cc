@@ -1,0 +1,268 @@
+// What a port tells owners about when its writes are due.
+
+#include <fmt/core.h>
+
+#include "client/routing/locator.h"
+#include "client/test_cluster.h"
+
+namespace weir::client::test {
+namespace {
+
+constexpr Duration kLength = 90ms;
+
+// Unless `is_contended` is cleared, others use all keys all the time, so owners refuse every write
+// that is overdue.
+struct LateWrites : testing::Test, TestCluster {
+  LateWrites() {
+    loop.wire_version = io::kWireVersion;
+    router = MakeRouter(loop, {"a"}, Shedding::kOff, &origin);
+    script = [this](const Call& call) { Judge(call); };
+    loop.RunFor(100ms);
+    EXPECT_EQ(Await(Send("k", "first")), kOk);
+  }
+  ~LateWrites() override { router.reset(); }
+
+  const Answer& Send(std::string_view key, std::string_view value) {
+    origin.birth = {loop.now(), lease.current()};
+    return Put(key, value);
+  }
+  void Judge(const Call& call) {
+    if (call.type != kWrite) return call.Serve();
+    last_due = call.due;
+    if (!call.withdrawn && (!is_contended || call.due > loop.now())) return call.Serve();
+    if (call.in_doubt)
+      return call.server->Reply(call.to, wire::Write::Reply{wire::kRefusedOutcomes});
+    call.Fail(Code::kBusy, wire::Write::kOvertaken);
+  }
+  // The owner answers other calls meanwhile.
+  void HoldNextWrite(Duration length) {
+    script = [this, length, is_first = true](const Call& call) mutable {
+      if (call.type != kWrite || !std::exchange(is_first, false)) return Judge(call);
+      After(length, [this, call] { Judge(call); });
+    };
+  }
+  void Stall(const std::string& node, Duration length) {
+    loop.stalled.insert(node);
+    After(length, [this, node] { loop.stalled.erase(node); });
+  }
+  void FallSilent(Duration length) {
+    has_contact = false;
+    loop.RunFor(length);
+    has_contact = true;
+    loop.RunFor(kLength);
+  }
+  void BeginLoad() {
+    router->ActFor(7);
+    router->patient_parties().Set(7, loop.now() + 1min);
+  }
+
+  bool is_contended = true;
+  bool has_contact = true;
+  Duration witness_lead{};
+  Instant last_due;
+  lease::LeasePeriods lease{loop, kLength, [this](Instant asked, auto /*urgency*/) {
+                              if (!has_contact) return;
+                              const uint64_t time = clock.Read() + witness_lead.count();
+                              lease.OnReading("witness", {time, asked, asked});
+                              lease.OnContact({asked});
+                            }};
+  lease::Origin origin{lease};
+};
+
+TEST_F(LateWrites, NothingMovesTheDueTimeOfAnOrdinaryWrite) {
+  std::vector<Instant> due_times;
+  script = [&](const Call& call) {
+    if (call.type != kWrite) return call.Serve();
+    due_times.push_back(call.due);
+    call.Fail(Code::kRetry);
+  };
+  const Instant born = loop.now();
+  EXPECT_EQ(Await(Send("k", "late")), kBusy);
+  EXPECT_GT(due_times.size(), 20);
+  for (const Instant due : due_times) {
+    EXPECT_LE(due, born + kLength);
+    EXPECT_GE(due, born + kLength * 2 / 3);
+  }
+}
+
+TEST_F(LateWrites, AnOvertakenOneIsNotSentAgain) {
+  HoldNextWrite(200ms);
+  const Answer& answer = Send("k", "late");
+  EXPECT_EQ(Await(answer), kBusy);
+  EXPECT_EQ(answer.message, wire::Write::kOvertaken);
+  EXPECT_EQ(call_counts[kWrite], 2);
+}
+
+TEST_F(LateWrites, OldInputWasDueWhenTheFirstSilenceHadLastedALease) {
+  is_contended = false;
+  const lease::LeasePeriod before = lease.current();
+  const Instant cut = loop.now();
+  FallSilent(1s);
+  FallSilent(1s);
+  origin.birth = {loop.now(), before};
+  EXPECT_EQ(Await(Put("k", "old")), kOk);
+  EXPECT_LE(last_due, cut + kLength);
+  EXPECT_GE(last_due, cut + kLength * 2 / 3);
+}
+
+TEST_F(LateWrites, AfterAPauseThatStoppedTheClockItIsRefused) {
+  is_contended = false;
+  const lease::Birth birth{loop.now(), lease.current()};
+  witness_lead += 1s;
+  loop.RunFor(1s);
+  origin.birth = birth;
+  EXPECT_EQ(Await(Put("k", "old")), kBusy);
+  EXPECT_EQ(data["k"], "first");
+}
+
+TEST_F(LateWrites, AndNewWritesAreInTime) {
+  witness_lead += 1s;
+  clock_lead += 1s;
+  loop.RunFor(200ms);
+  EXPECT_EQ(Await(Send("k", "new")), kOk);
+}
+
+TEST_F(LateWrites, SoIsTheFirstAfterALongRest) {
+  loop.RunFor(200s);
+  EXPECT_EQ(Await(Send("k", "new")), kOk);
+}
+
+TEST_F(LateWrites, ANewConnectionDoesNotHideThatOneIsOverdue) {
+  const lease::Birth birth{loop.now(), lease.current()};
+  loop.Break("a");
+  loop.RunFor(1s);
+  origin.birth = birth;
+  is_contended = false;
+  EXPECT_EQ(Await(Put("k", "late")), kOk);
+  EXPECT_LE(last_due, birth.at + kLength);
+}
+
+TEST_F(LateWrites, AnOwnerOfTheLastReleaseIsSentNoneThatIsOverdue) {
+  is_contended = false;
+  loop.wire_version = io::kWireVersionMin;
+  loop.Break("a");
+  loop.RunFor(10ms);
+  EXPECT_EQ(Await(Send("k", "timely")), kOk);
+  origin.birth.at -= kLength;
+  EXPECT_EQ(Await(Put("k", "late")), kBusy);
+  EXPECT_EQ(data["k"], "timely");
+}
+
+TEST_F(LateWrites, OneThatAwaitsASilentLanesClockFindsItsSuccessor) {
+  router->locator().AddNodes({{.address = "b"}});
+  loop.RunFor(20s);
+  Stall("a", 1min);
+  Move("k", "b");
+  EXPECT_EQ(Await(Send("k", "new")), kOk);
+}
+
+TEST_F(LateWrites, OneInDoubtIsSettledWithoutALease) {
+  router->locator().AddNodes({{.address = "b"}});
+  script = [this](const Call& call) {
+    if (call.type != kWrite || call.node != "a") return Judge(call);
+    has_contact = false;
+    Move("k", "b");
+    Kill("a");
+  };
+  EXPECT_EQ(Await(Send("k", "new")), kBusy);
+}
+
+TEST_F(LateWrites, OneThatWasGivenUpCausesNoMoreCalls) {
+  script = [this](const Call& call) {
+    call.type == kWrite ? After(1s, [call] { call.Fail(Code::kUncertain); }) : call.Serve();
+  };
+  EXPECT_EQ(Await(Send("k", "new")), kUnknown);
+  Kill("a");
+  loop.RunFor(100ms);
+  const int dial_count = loop.dial_counts["a"];
+  loop.RunFor(10s);
+  EXPECT_EQ(loop.dial_counts["a"], dial_count);
+}
+
+TEST_F(LateWrites, EveryCallOfAReadNamesItsOwnParty) {
+  Split("m", "b");
+  for (const char* key : {"a", "b", "c", "d", "x"}) data[key] = "v";
+  EXPECT_EQ(Await(Get("x")), kOk);  // A call that opens a connection names no party.
+  std::set<uint64_t> parties;
+  script = [&](const Call& call) {
+    if (call.party) parties.insert(*call.party);
+    call.Serve();
+  };
+  router->ActFor(7);
+  Get("k");
+  MultiGet({"a", "x"});
+  Scan({});
+  Open({});
+  router->ActFor(8);
+  Drain();
+  EXPECT_EQ(parties, std::set<uint64_t>{7});
+}
+
+using Loads = LateWrites;
+
+TEST_F(Loads, TheyAreBornAnewWhileTheirOwnerAnswers) {
+  BeginLoad();
+  HoldNextWrite(2s);
+  Send("k", "1");
+  EXPECT_EQ(Await(Send("k", "2")), kOk);
+  EXPECT_EQ(data["k"], "2");
+}
+
+TEST_F(Loads, SoIsALongCommand) {
+  origin.is_long = true;
+  HoldNextWrite(2s);
+  EXPECT_EQ(Await(Send("k", "long")), kOk);
+}
+
+TEST_F(Loads, SoIsInputThatWaitedAtThePort) {
+  BeginLoad();
+  origin.birth = {loop.now(), lease.current()};
+  loop.RunFor(2s);
+  EXPECT_EQ(Await(Put("k", "queued")), kOk);
+}
+
+TEST_F(Loads, TheyArriveOverALinkThatTheyFillForLongerThanALease) {
+  BeginLoad();
+  loop.request_bytes_per_10ms = 20 * kKiB;
+  for (int count = 0; count < 1000; ++count)
+    Send(fmt::format("k{}", count), std::string(1000, 'v'));
+  Drain();
+  EXPECT_EQ(data.size(), 1001);
+}
+
+TEST_F(Loads, NoneIsBornAnewAcrossASilence) {
+  BeginLoad();
+  HoldNextWrite(1s);
+  const Answer& answer = Send("k", "late");
+  FallSilent(200ms);
+  EXPECT_EQ(Await(answer), kBusy);
+  EXPECT_EQ(data["k"], "first");
+}
+
+TEST_F(Loads, NorOnceItsOwnerWasMissed) {
+  BeginLoad();
+  Stall("a", 200ms);
+  const Answer& answer = Send("k", "late");
+  const lease::Birth queued = origin.birth;
+  EXPECT_EQ(Await(answer), kBusy);
+  origin.birth = queued;
+  EXPECT_EQ(Await(Put("j", "queued")), kBusy);
+  HoldNextWrite(1s);
+  loop.RunFor(1ms);
+  EXPECT_EQ(Await(Send("k", "new")), kOk);
+}
+
+TEST_F(Loads, NorBehindAWriteWhoseOwnerIsSilent) {
+  Split("m", "b");
+  EXPECT_EQ(Await(Send("z", "first")), kOk);
+  BeginLoad();
+  Stall("b", 1s);
+  const Instant sent = loop.now();
+  Send("z", "stuck");
+  loop.RunFor(60ms);
+  EXPECT_EQ(Await(Put("k", "behind")), kOk);
+  EXPECT_LE(last_due, sent + kLength);
+}
+
+}  // namespace
+}  // namespace weir::client::test
