@@ -133,8 +133,12 @@ absl::Status Session::ReadPages(Bounds interval, uint64_t snapshot, bool marked,
   for (Retries retries(target_, worker_pool_); rest && !rest->empty();) {
     WEIR_TRY(worker_pool_.status());
     Await([&] {
-      reads_.Ask(client::LeadingKey(*rest, false),
-                 wire::Scan{.interval = *rest, .limit = UINT64_MAX, .snapshot = snapshot}, done);
+      // A write that lands after a base has missed it is in the feed, so it need not be refused.
+      const wire::ReadingParty party{marked ? wire::kBystander : 0};
+      reads_.Ask(
+          client::LeadingKey(*rest, false),
+          wire::Scan{.interval = *rest, .limit = UINT64_MAX, .snapshot = snapshot, .party = party},
+          done);
     });
     if (code_ == Code::kOk) {
       page.rows.clear();
