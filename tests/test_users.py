@@ -100,13 +100,13 @@ def test_a_user_reaches_only_its_keys(cluster, way):
                    "MSET audit:{7}a 1 audit:{7}b 2", "RANGE rate: rate;", "RANGE trip: trip; REV",
                    "SCAN 0 MATCH trip:*", "KEYS rate:*", f"RANGE trip: trip; AT {own}",
                    f"SNAPSHOT CLOSE {own}", "DELRANGE trip:2 trip:8", "FEED OPEN trip: trip;",
-                   f"FEED READ {feeds[0]}"]
+                   f"FEED READ {feeds[0]}", f"FEED READ {feeds[0]} UNTIL {feeds[1]}"]
         denied = ["GET secret", "EXISTS secret", "MGET trip:1 secret", "SET secret 2", "DEL rate:1",
                   "MSET rate:{7}a 1 rate:{7}b 2", "EXPIRE rate:1 1", "GET audit:1", "INCR audit:1",
                   "SET audit:1 x GET", "RANGE rate: trip;", "SCAN 0", "KEYS *", "DBSIZE",
                   "SNAPSHOT OPEN s t", f"RANGE s t AT {others}", f"SNAPSHOT CLOSE {others}",
                   "DELRANGE rate: rate;", "DELRANGE trip: u", "FEED OPEN audit: audit;",
-                  f"FEED READ {feeds[1]}"]
+                  f"FEED READ {feeds[1]}", f"FEED READ {feeds[1]} UNTIL {feeds[1]}"]
         assert [line for line in allowed + denied if is_denied(client, line)] == denied
     assert cluster.patient().mget("rate:1", "secret", "trip:9") == [b"1"] * 3
     assert cluster.patient().execute_command("RANGE", "s", "t", "AT", others) == [b"secret", b"1"]

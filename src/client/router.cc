@@ -48,7 +48,9 @@ Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCurs
     return {Status::Code::kInvalid, "a read of a feed may wait for an hour at most"};
   }
   if (const Status status = cursor.Parse(read.cursor); !status.ok() || !read.until) return status;
-  if (const Status status = until.emplace().Parse(*read.until); !status.ok()) return status;
+  if (!until.emplace().Parse(*read.until).ok()) {
+    return {Status::Code::kInvalid, "the cursor to read up to is not one that this Weir gives"};
+  }
   if (until->interval().Intersect(cursor.interval()) == cursor.interval()) return {};
   return {Status::Code::kInvalid, "the cursor to read up to must cover the feed's interval"};
 }

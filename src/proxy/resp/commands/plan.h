@@ -69,11 +69,13 @@ struct ScanPlan {
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
   std::string feed_cursor;
+  std::optional<std::string> feed_until;
   uint64_t block_ms = 0;  // What is left of it.
 
   size_t size() const {
     return bounds.start.size() + bounds.end.size() + (pattern ? pattern->size() : 0) +
-           (snapshot ? snapshot->size() : 0) + feed_cursor.size();
+           (snapshot ? snapshot->size() : 0) + feed_cursor.size() +
+           (feed_until ? feed_until->size() : 0);
   }
 };
 

@@ -103,11 +103,16 @@ void ReadFeed(const Call& call) {
         return call.Fail("ERR BLOCK must be a whole number of milliseconds, 0 or more");
       }
       if (read.block_ms == 0) read.block_ms = UINT64_MAX;
+    } else if (Is(words[i], "until") && !read.feed_until) {
+      read.feed_until = words[i + 1];
     } else if (!Is(words[i], "limit")) {
       return FailOption(call, words[i]);
     } else if (!ParseNumber(words[i + 1], read.limit) || read.limit == 0) {
       return call.Fail("ERR LIMIT must be an integer, 1 or more");
     }
+  }
+  if (read.feed_until && read.block_ms > 0) {
+    return call.Fail("ERR BLOCK cannot go with UNTIL, as those changes have all happened");
   }
   read.feed_cursor = words[2];
   call.request.plan.scan = std::move(read);

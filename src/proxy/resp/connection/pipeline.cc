@@ -583,7 +583,7 @@ void Pipeline::ReadFeed(PendingReply& pending_reply) {
   }
   large_store_.ActFor(party_);
   large_store_.ReadFeed(
-      {asked.feed_cursor, asked.limit, wait_ms * 1ms},
+      {asked.feed_cursor, asked.limit, wait_ms * 1ms, asked.feed_until},
       [this, &pending_reply, &asked, wait_ms](Status status, const FeedPage& page) {
         const std::shared_ptr<io::Login>& login = pending_reply.request->plan.login;
         const wire::Denial denial =
