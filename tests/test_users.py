@@ -112,7 +112,7 @@ def test_a_user_reaches_only_its_keys(cluster, way):
     assert cluster.patient().execute_command("RANGE", "s", "t", "AT", others) == [b"secret", b"1"]
 
 
-@pytest.mark.parametrize("way", ["owners"])
+@pytest.mark.parametrize("way", ["compute-0", "proxy-0", "owners"])
 def test_a_range_delete_is_logged_with_its_user_unless_it_is_denied(cluster, way):
     with connect(cluster, way, "trips") as client:
         assert is_denied(client, f"DELRANGE trip:{way} u")

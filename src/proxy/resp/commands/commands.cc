@@ -167,6 +167,7 @@ void Run(const Command& command, const Call& call) {
   if (session.transaction && !(command.flags & kImmediate)) return Enqueue(command, call);
   command.run(call);
   if (session.login) CheckPermission(call);
+  LogIfRangeDelete(call);
 }
 
 void DoomWatches(Session& session) {
