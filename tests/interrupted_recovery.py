@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -20,6 +21,16 @@ def give_up(cluster: Cluster, names: tuple[str, ...]) -> None:
         cluster.kill(name, signal.SIGTERM)
     for name in names:
         cluster.run("node", "lost", name)
+
+
+def expect_retired(cluster: Cluster, name: str) -> None:
+    refusal = cluster.run("local", "start", name, check=False)
+    assert refusal.returncode == 1 and "this node is retired" in refusal.stderr, refusal
+
+
+def start_empty(cluster: Cluster, name: str) -> None:
+    shutil.rmtree(cluster.node(name)["data_dir"])
+    cluster.start(name)
 
 
 def lose_the_first_set(cluster: Cluster) -> None:

@@ -1,10 +1,10 @@
-"""The commands that remove a node, where no range that the status shows has some of its keys."""
+"""A recovery beside nodes that a wiped etcd does not list, and that alone have some keys."""
 
-import re
 import shutil
 import signal
 
 from admin import starts
+from closures import up_on_trust
 from waiting import wait_until
 
 
@@ -23,8 +23,9 @@ def split_over_six_nodes(cluster):
     return wait_until(spread, timeout=120)
 
 
-def reopen_only_the_lower_keys(cluster):
-    """The range that had all keys is then obsolete. Returns its nodes, which alone have "z"."""
+def test_no_keys_are_reopened_while_unlisted_nodes_may_have_the_last_copy_of_others(new_cluster):
+    """The stale node has only the lower keys, from before a join."""
+    cluster = new_cluster
     stale = split_over_six_nodes(cluster)[0][0]
     cluster.kill(stale, signal.SIGTERM)
     cluster.run("node", "lost", stale)
@@ -42,23 +43,8 @@ def reopen_only_the_lower_keys(cluster):
         shutil.rmtree(cluster.node(name)["data_dir"])
     for name in ("etcd-0", stale, *spares, "compute-0", "compute-1"):
         cluster.start(name)
-    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", check=False).stdout)
-    for name in holders:
-        cluster.start(name)
-    return holders
-
-
-def test_a_node_with_the_last_copy_of_some_keys_is_not_called_empty_or_needless(new_cluster):
-    cluster = new_cluster
-    holder = reopen_only_the_lower_keys(cluster)[0]
-    drain = cluster.run("node", "drain", holder, check=False)
-    assert drain.returncode == 1 and "1 range to go" in drain.stderr, drain
-    problems = str(cluster.status()["problems"])
-    assert re.search(rf"copy on [-\w ]*{holder}", problems), problems
-
-    cluster.kill(holder, signal.SIGTERM)
-    report = cluster.run("node", "lost", holder).stdout
-    assert "Keep its disks" in report and "No range needs" not in report
-    wait_until(lambda: cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
-                                   check=False).returncode == 0)
+    wait_until(lambda: "accept-loss" in str(cluster.status()["problems"]))
+    refusal = cluster.run("recover", "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "Reopen" not in refusal.stdout + refusal.stderr, refusal
+    up_on_trust(cluster)
     assert cluster.patient().get("z") == b"precious"

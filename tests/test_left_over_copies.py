@@ -64,6 +64,6 @@ def test_nodes_that_only_tombstones_name_are_not_given_up_for_a_left_over_copy(n
         cluster.start(name)
     wait_until(lambda: "may hold a newer copy" in str(cluster.status()["problems"]))
     refusal = cluster.run("recover", "--accept-loss", check=False)
-    assert refusal.returncode == 1 and "it may have moved on" in refusal.stderr
+    assert refusal.returncode == 1 and "bring back memory-3" in refusal.stderr
     assert up_on_trust(cluster)
     assert cluster.patient().get("z") == b"new"

@@ -42,5 +42,8 @@ def test_a_recovery_does_not_prefer_a_left_over_range(new_cluster, routes):
     upgrade(cluster, [KEPT, *GIVEN_UP], routes)
     for name in ADDED:
         cluster.run("node", "lost", name)
+    # These folders are of an earlier release. The second command cannot end, but sets the level.
+    assert "weir upgrade finish" in cluster.run("recover", "--accept-loss", check=False).stderr
+    cluster.run("upgrade", "finish", check=False)
     wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", check=False).stdout)
     assert cluster.patient().get("z") == b"new"

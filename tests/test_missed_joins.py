@@ -55,7 +55,7 @@ def test_the_last_copy_of_a_joined_range_is_kept_for_the_recovery(new_cluster):
     lose(cluster, "memory-2", "memory-3", "memory-4")
     cluster.run("local", "add", "memory")
     cluster.start("memory-0")
-    assert "empty" not in recover(cluster)
+    assert "it is empty" not in recover(cluster)
     assert everything(cluster.patient()) == ROWS
 
 

@@ -1,6 +1,5 @@
 """What `weir recover --accept-loss` refuses, and what `weir status` says of nodes out of reach."""
 
-import base64
 import fcntl
 import os
 import shutil
@@ -12,9 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 
-from admin import call_etcd, everything, fill_four_ranges, write
+from admin import everything, fill_four_ranges, write
+from closures import up_on_trust
 from cluster import WEIR
 from conftest import managed_cluster
+from interrupted_recovery import expect_retired, give_up, start_empty
 from network import CLIENTS, Network
 from test_promises import in_own_process
 from waiting import wait_until
@@ -105,26 +106,47 @@ def return_to_an_owner_that_has_not_heard(folder):
         start_with_a_spare(cluster)
         cluster.kill("compute-0", signal.SIGSTOP)
         given_up = ("memory-0", "memory-1")
-        for name in given_up:
-            cluster.kill(name, signal.SIGTERM)
-        network.cut(nodes(cluster, "compute-0", *given_up),
-                    nodes(cluster, "compute-1", "memory-2", "memory-3"))
         network.cut(nodes(cluster, "compute-0"), cluster.nodes("etcd"))
+        give_up(cluster, given_up)
+        cluster.run("node", "lost", "compute-0")
         wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
                                                      check=False).stdout)
         cluster.patient(1).set("z", "new")
-        marks = call_etcd(cluster, "range", "journals")["kvs"]
-        assert not any(b"token" in base64.b64decode(mark["value"]) for mark in marks)
         for name in given_up:
-            cluster.start(name)
+            expect_retired(cluster, name)
+        # It reaches the survivors and not etcd, so only the handshake keeps it from the copies.
         cluster.kill("compute-0", signal.SIGCONT)
-        assert b"old" not in [read(cluster.redis(0)) for _ in range(5)]
+        assert [read(cluster.redis(0)) for _ in range(3)] == [None] * 3
         network.heal()
-        wait_until(lambda: read(cluster.redis(0)) == b"new")
+        restart_once_it_has_ended(cluster, "compute-0")
+        assert cluster.patient(0).get("z") == b"new"
 
 
-def test_nodes_that_stopped_cleanly_and_were_given_up_do_not_vote_when_they_return(tmp_path):
+def restart_once_it_has_ended(cluster, name):
+    wait_until(lambda: not cluster.running(name))
+    assert "took no part in a recovery" in (cluster.dir / f"logs/{name}.log").read_text()
+    cluster.start(name)
+
+
+def test_a_compute_node_that_missed_a_recovery_is_shut_out_until_it_restarts(tmp_path):
     in_own_process(return_to_an_owner_that_has_not_heard, tmp_path)
+
+
+def with_a_compute_node_that_lacks_etcd(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        start_with_a_spare(cluster)
+        give_up(cluster, ("memory-0", "memory-1"))
+        network.cut(nodes(cluster, "compute-0"), cluster.nodes("etcd"))
+        refusal = cluster.run("recover", "--accept-loss", check=False)
+        assert "compute-0 answers, but is not in touch with etcd" in refusal.stderr
+        network.heal()
+        cluster.up()
+        assert everything(cluster.patient()) == ROWS
+
+
+def test_no_recovery_begins_beside_a_compute_node_that_would_not_hear_of_it(tmp_path):
+    in_own_process(with_a_compute_node_that_lacks_etcd, tmp_path)
 
 
 def refuses_for_fear_of_an_owner(cluster):
@@ -153,6 +175,8 @@ def recover_during_a_partition(folder, spare_is_known):
             cluster.run("local", "add", "memory")
         network.cut(nodes(cluster, *old_side),
                     [node for node in cluster.nodes() if node["name"] not in old_side])
+        for name in old_side[1:]:
+            cluster.run("node", "lost", name, check=False)
         wait_until(lambda: refuses_for_fear_of_an_owner(cluster))
         cluster.run("node", "lost", "compute-0")
         wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
@@ -162,8 +186,9 @@ def recover_during_a_partition(folder, spare_is_known):
             cluster.kill(name, signal.SIGCONT)
         during = [read(cluster.redis(0)) for _ in range(5)]
         network.heal()
-        wait_until(lambda: read(cluster.redis(0)) == b"new")
-        assert cluster.patient(1).get("z") == b"new"
+        wait_until(lambda: not any(map(cluster.running, old_side)))
+        restart_once_it_has_ended(cluster, "compute-0")
+        assert [cluster.patient(index).get("z") for index in (0, 1)] == [b"new"] * 2
         return during
 
 
@@ -214,11 +239,14 @@ def test_nodes_that_a_wiped_etcd_does_not_list_are_given_up_only_on_request(new_
     assert "start every memory node" in str(cluster.status()["problems"])
     if gone:
         assert "is empty" in cluster.run("recover", "--accept-loss", "--no-unlisted-nodes").stdout
-    cluster.up()
+        for name in ("memory-0", "memory-1", "memory-2"):
+            expect_retired(cluster, name)
+            start_empty(cluster, name)
+    up_on_trust(cluster)
     assert everything(cluster.patient()) == ({} if gone else ROWS)
 
 
-def test_a_recovery_names_each_range_first_and_spares_a_node_that_comes_back(new_cluster):
+def test_a_recovery_names_each_range_first_and_admits_no_node_that_comes_back(new_cluster):
     cluster = new_cluster
     start_with_a_spare(cluster)
     fill_four_ranges(cluster)
@@ -229,6 +257,8 @@ def test_a_recovery_names_each_range_first_and_spares_a_node_that_comes_back(new
         cluster.kill(name)
     for name in ("memory-2", "compute-0"):
         cluster.start(name)
+    for name in ("memory-0", "memory-1"):
+        cluster.run("node", "lost", name)
     # Standard error has room for one line, so the command waits before the second range.
     reader, writer = os.pipe()
     os.write(writer, b"." * (fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1) - 150))
@@ -237,10 +267,28 @@ def test_a_recovery_names_each_range_first_and_spares_a_node_that_comes_back(new
         os.close(writer)
         assert any("Reopened" in line for line in command.stdout)
         for name in ("memory-0", "memory-1"):
-            cluster.start(name)
+            expect_retired(cluster, name)
         announced = errors.read()
-        assert "planned anew" in command.stdout.read()
+        assert command.wait() == 0
     assert 'Reopening the range from the start to "b". It may have lost writes' in announced
+    assert cluster.patient().get("z") == b"old"
+
+
+def test_a_recovery_spares_a_lost_node_that_comes_back_before_it_begins(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    cluster.kill("memory-2", signal.SIGTERM)
+    cluster.patient().set("z", "new")
+    give_up(cluster, ("memory-0", "memory-1"))
+    cluster.start("memory-2")
+    with subprocess.Popen([WEIR, "recover", "--accept-loss", "--dir", cluster.dir], text=True,
+                          stdout=subprocess.PIPE) as command:
+        assert "Checking that the silent nodes" in command.stdout.readline()
+        command.send_signal(signal.SIGSTOP)
+        try:
+            cluster.start("memory-0")
+        finally:
+            command.send_signal(signal.SIGCONT)
     assert cluster.patient().get("z") == b"new"
 
 

@@ -7,7 +7,7 @@ import pytest
 import redis
 
 from admin import everything, fill_four_ranges, write, writer
-from closures import wait_until_closed
+from closures import up_on_trust, wait_until_closed
 from waiting import wait_until
 
 # Added nodes stay spares, so that each test knows where the copies are.
@@ -137,8 +137,9 @@ def test_a_restart_while_the_third_is_gone_needs_the_operator(new_cluster, spare
     cluster.start("memory-1")
     wait_until_closed(cluster, "memory-1 restarted, memory-0 is out of service",
                       "node lost memory-0")
-    assert cluster.run("recover", "--accept-loss").stdout.count("Reopened") == 4
-    assert everything(cluster.redis()) == rows
+    assert "bring back memory-0" in cluster.run("recover", "--accept-loss", check=False).stderr
+    cluster.run("node", "lost", "memory-0")
+    assert everything(cluster.patient()) == rows
 
     rows = dict.fromkeys(rows, b"new")
     write(cluster.redis(), rows)
@@ -176,8 +177,8 @@ def test_a_survivor_from_before_a_split_leaves_the_upper_range_alone(new_cluster
     cluster.start("memory-0")
     cluster.run("local", "add", "memory")
     outcome = cluster.run("recover", "--accept-loss", check=False)
-    assert outcome.returncode == 1 and 'Reopened the range from "m"' not in outcome.stdout
-    assert 'from "m" to the end: only a copy from before a split' in outcome.stderr
+    assert outcome.returncode == 1 and "Reopened" not in outcome.stdout
+    assert "bring back memory-1 and memory-2" in outcome.stderr
     assert [entry["start_hex"] for entry in cluster.status()["ranges"]] == ["", b"m".hex()]
 
     for name in ("memory-1", "memory-2"):
@@ -211,6 +212,6 @@ def test_a_freed_copy_keeps_two_stale_ones_from_being_served(new_cluster, tmp_pa
         cluster.start(name)
     with pytest.raises(redis.ResponseError, match="BUSY"):
         cluster.redis().get("a0")
-    cluster.up()
+    up_on_trust(cluster)
     wait_for_set(cluster, 2, 3, 4)
     assert everything(cluster.redis()) == rows

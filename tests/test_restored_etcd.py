@@ -3,6 +3,7 @@
 import signal
 
 from admin import everything, write
+from closures import up_on_trust
 from released_folders import post
 from test_recovery import ROWS
 from waiting import wait_until
@@ -31,5 +32,5 @@ def test_nodes_that_a_restored_etcd_does_not_list_are_not_given_up_unasked(new_c
 
     refusal = cluster.run("recover", "--accept-loss", check=False)
     assert refusal.returncode == 1 and "start every memory node" in refusal.stderr, refusal.stdout
-    cluster.up()
+    up_on_trust(cluster)
     assert everything(cluster.patient()) == ROWS

@@ -1,9 +1,7 @@
 """Of two recoveries that knew nothing of each other, neither undoes the other."""
 
-import os
 import shutil
 import signal
-from unittest import mock
 
 from admin import call_etcd
 from closures import trust_disks
@@ -11,7 +9,6 @@ from conftest import managed_cluster
 from interrupted_recovery import FIRST_SET, SECOND_SET, lose_the_first_set
 from journal_folders import freeze
 from network import CLIENTS, Network
-from preload import preload
 from test_etcd import replace_etcd
 from test_newcomers import wait_for_log
 from test_promises import in_own_process
@@ -30,14 +27,12 @@ def reopen(cluster):
                                                  check=False).stdout)
 
 
-def reopen_and_write(cluster, clock_shift, tmp_path):
-    with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT=str(clock_shift)):
-        preload("skewed_clock", tmp_path)
-        reopen(cluster)
+def reopen_and_write(cluster):
+    reopen(cluster)
     cluster.patient().set("z", "new")
 
 
-def recover_around_a_wiped_etcd(cluster, clock_shift, tmp_path):
+def recover_around_a_wiped_etcd(cluster):
     """The first set then serves "new", and the second is away with "given up"."""
     lose_the_first_set(cluster)
     cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")
@@ -55,7 +50,7 @@ def recover_around_a_wiped_etcd(cluster, clock_shift, tmp_path):
         if name in FIRST_SET[1:]:
             shutil.rmtree(cluster.node(name)["data_dir"])
         cluster.start(name)
-    reopen_and_write(cluster, clock_shift, tmp_path)
+    reopen_and_write(cluster)
 
 
 def refusal_of(cluster, name):
@@ -64,9 +59,9 @@ def refusal_of(cluster, name):
     return start.stderr
 
 
-def test_neither_history_replaces_the_other_and_the_operator_can_choose(new_cluster, tmp_path):
+def test_neither_history_replaces_the_other_and_the_operator_can_choose(new_cluster):
     cluster = new_cluster
-    recover_around_a_wiped_etcd(cluster, -3600, tmp_path)
+    recover_around_a_wiped_etcd(cluster)
     for name in SECOND_SET:
         refusal_of(cluster, name)
     assert cluster.patient().get("z") == b"new"
@@ -128,7 +123,9 @@ def with_rivals_that_never_stop(folder):
         for name in ("etcd-0", *FIRST_SET, "compute-0"):
             cluster.start(name)
         wait_until(lambda: len(call_etcd(cluster, "range", "live")["kvs"]) <= 4)
-        reopen_and_write(cluster, -3600, folder)
+        for name in SECOND_SET:
+            cluster.run("node", "lost", name, check=False)
+        reopen_and_write(cluster)
 
         for name in SECOND_SET:
             freeze(cluster, name)

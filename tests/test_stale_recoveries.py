@@ -4,7 +4,9 @@ import base64
 import signal
 
 from admin import call_etcd, post_to_etcd
-from interrupted_recovery import FIRST_SET, SECOND_SET, finish, lose_the_first_set, planned_recovery
+from interrupted_recovery import (FIRST_SET, SECOND_SET, expect_retired, finish,
+                                  lose_the_first_set, planned_recovery, start_empty)
+from test_recovery import restart_once_it_has_ended
 from waiting import wait_until
 
 
@@ -12,16 +14,18 @@ def reopen_as_the_status_advises(cluster):
     def served():
         status = cluster.status()
         if "recover --accept-loss" in str(status["problems"]):
-            cluster.run("recover", "--accept-loss", check=False)
+            cluster.run("recover", "--accept-loss", "--no-unlisted-nodes", check=False)
         return status["ranges"] and all(entry["owner"] for entry in status["ranges"])
     wait_until(served, timeout=120)
 
 
 def write_on_the_first_set(cluster):
-    for name in (*FIRST_SET, "compute-1"):
-        cluster.start(name)
+    """The interrupted recovery has retired its folders already."""
+    for name in FIRST_SET:
+        expect_retired(cluster, name)
+        start_empty(cluster, name)
+    cluster.start("compute-1")
     reopen_as_the_status_advises(cluster)
-    assert cluster.patient(1).get("z") == b"old"
     cluster.patient(1).set("z", "new")
 
 
@@ -40,6 +44,7 @@ def test_a_compute_node_that_wakes_with_an_old_order_drops_no_later_write(new_cl
     finish(command)
     write_on_the_first_set(cluster)
     cluster.kill("compute-0", signal.SIGCONT)
+    restart_once_it_has_ended(cluster, "compute-0")
     expect_the_write_everywhere(cluster)
 
 
@@ -53,9 +58,12 @@ def test_spares_that_wake_with_a_half_founded_range_replace_no_later_write(new_c
     finish(command)
     for name in SECOND_SET[:2]:
         cluster.kill(name, signal.SIGSTOP)
+    for name in SECOND_SET:
+        cluster.run("node", "lost", name, check=False)
     write_on_the_first_set(cluster)
     for name in SECOND_SET:
         cluster.kill(name, signal.SIGCONT)
+    wait_until(lambda: not any(map(cluster.running, SECOND_SET)))
     cluster.start("compute-0")
     expect_the_write_everywhere(cluster)
 

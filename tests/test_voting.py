@@ -207,10 +207,11 @@ def lose_routes_and_copies(cluster, holders):
     return rows
 
 
-def test_one_recovery_fills_a_gap_and_then_reopens_the_range_above(cluster):
+def test_one_recovery_fills_a_gap_and_reopens_the_range_above(cluster):
     rows = lose_routes_and_copies(cluster, {1: MEMORY, 2: MEMORY[:2]})
     wait_until(lambda: "accept-loss" in remedies(cluster) and served(cluster)[0])
-    gap, above = cluster.run("recover", "--accept-loss", "--no-unlisted-nodes").stdout.splitlines()
+    report = cluster.run("recover", "--accept-loss", "--no-unlisted-nodes").stdout
+    above, gap = (line for line in report.splitlines() if line.startswith("Reopened"))
     assert "so it is empty" in gap and "may have lost writes" in above
     cluster.wait_healthy()
     assert everything(cluster.redis()) == {key: rows[key] for key in rows if key[:1] != b"b"}
@@ -222,7 +223,7 @@ def test_a_recovery_fails_while_a_silent_node_may_hold_keys_that_have_no_range(c
     cluster.kill("memory-2", signal.SIGTERM)
     refusal = cluster.run("recover", "--accept-loss", check=False)
     assert refusal.returncode == 1 and "No range is closed" not in refusal.stdout
-    assert 'the keys from "d" to the end; bring back memory-2' in refusal.stderr
+    assert "bring back memory-2" in refusal.stderr
 
 
 def test_keys_of_which_no_copy_and_no_route_is_left_are_reported_and_start_empty(cluster):

@@ -1,4 +1,4 @@
-# A recovery that etcd had forgotten undid the next (partly open)
+# A recovery that etcd had forgotten undid the next
 
 **Found by** an independent tester (a model), on the disaster procedures.
 
@@ -23,13 +23,4 @@ An earlier design gave each range a lineage. That would have changed five format
 **Cost.** Two histories are rivals even if their recoveries reopened other keys, or nothing in the end. The operator must then merge them. Each node has one more thread, which asks etcd three times in about 5 s.
 A recovery needs its memory nodes to reach etcd, and one that missed it needs etcd to return. Epochs of reopened ranges have 16 digits, as the clock still orders merged histories.
 
-**What stays open.**
-
-- Neither recovery has a record, or the nodes of the one without reach an empty etcd first. The disks are then just as if the recovery with the higher epoch had come last and given the other's nodes up. So only the clocks order them, and no fix is possible.
-- The check is at etcd, not between nodes. A rival compute node that never stopped, and was cut off all the while, may call other nodes before it reaches etcd. Epochs may then decide as before.
-  So they may if a restored etcd still showed a rival memory node's lease at the recovery. The handshake would have to carry the lineage. That was not built.
-  Two set-ups on real processes did not undo the later recovery, with and without a spare memory node that both sides knew. In both, the rival went on [serving its own old value](cut-off-nodes-serve-after-a-recovery.md) while it was cut off from etcd.
-- A node that takes a copy while it has never reached etcd since a recovery lacks that recovery (read).
-
-**Tests.** `tests/test_rival_histories.py`, `LineageTest`, `APlanLeapsAboveTheLineage` and `TheLineageOutlastsDamageToOneCopyAndIsNotGuessed`.
-`tests/test_open_recover.py` shows the first open case, and is expected to fail.
+**Since 0.5.** By [the rule of histories](../histories.md), a recovery names its survivors, and the handshake carries the latest one. So a rival is kept out whether or not its own recovery left a record, and whether or not it reaches etcd. No clock orders recoveries any more. Recoveries that a release before 0.5 ran are settled by `weir upgrade finish`. Until then, one that left no record is no longer noticed by its leap. `tests/test_rival_histories.py`, `tests/test_retired_nodes.py` and `LineageTest` test that.

@@ -23,7 +23,4 @@ The lane found no later copy, and no node that had fallen silent since the plan.
 | Name the range below only if it is served when the plan is made | Built first, and the scenario still failed: a range that merely lacks an owner can join later just as well. |
 | Require the very members that the plan saw | Not built. The planner replaces silent members during a recovery, so orders would keep expiring. |
 
-**What stays open.** The given-up members of the range itself may return and take writes, without hearing of the order. Or the second recovery may have given up the first one's source too.
-In both, no node that the lane can reach knows anything. That is [the case that allows no fix](cut-off-nodes-serve-after-a-recovery.md).
-
-**Tests.** The two scenarios in `recoveries_test.cc` whose names end in `SilentTwice`. Both failed before the fix.
+**Since 0.5.** By [the rule of histories](../histories.md), nodes that were away when an order was planned never return. So `quorum::RangeBelow` is gone, with its two scenarios.

@@ -1,6 +1,6 @@
 # A merge dropped keys of which its refusal had not warned
 
-**Status: the refusal and the manual are now true. A merge still replaces those keys.** An independent tester (a model), on the operator's tools, found it.
+An independent tester (a model), on the operator's tools, found it.
 
 One history had reopened some keys as empty. Its rival served them from their original copies. The refusal said that of keys that both had reopened, the cluster's version would stay. The merge then replaced the served keys with the empty range.
 The other advice, to start the refused nodes on empty folders, could destroy keys that only they held.
@@ -15,6 +15,4 @@ Both texts now say what a merge does to keys that only one history has reopened,
 
 A merge that names the keys which it would replace, or refuses to replace them, was not built. A lineage records each recovery's epoch and not its keys, and more would need a new level.
 
-## Test
-
-`LineageTest.TheRefusalSaysWhatEachChoiceGivesUp`. `tests/test_open_histories.py` shows that the keys are still replaced.
+**Since 0.5.** By [the rule of histories](../histories.md), histories are never merged. `ItMergesNeitherClustersNorHistories` and `tests/test_rival_histories.py` test the refusal.

@@ -1,4 +1,4 @@
-# A range whose first key a rival recovery has reopened is dropped whole (open)
+# A range whose first key a rival recovery has reopened is dropped whole
 
 **Found by** an independent tester (a model), on the fixes of recoveries. 0.4.0 does the same.
 
@@ -15,4 +15,4 @@ At first the bar fell before the split had been applied, and the upper part neve
 
 The first is the obstacle. In both cases the nodes that answer show a reopened range that ends inside the old log. Nothing on them says how far the recovery reached. A fix would have to store that, which takes a new level.
 
-**Tests.** In `overlaps_test.cc`, `OpenBugARangeWhoseFirstKeyWasReopenedKeepsTheKeysAbove` shows the bug. `ARangeThatWasGivenUpIsNotServedAboveTheLowerPartOfItsSuccessor` is the new scenario that the attempt broke.
+**Since 0.5.** By [the rule of histories](../histories.md), histories are never merged. `ItMergesNeitherClustersNorHistories` and `tests/test_rival_histories.py` test the refusal.

@@ -12,8 +12,6 @@ A backup has no such mark, and its list of nodes is as incomplete.
 
 **Failed attempts.** The first fix counted on tombstones to name such nodes. Only a range that is known is looked up in those, and their nodes may be gone too.
 
-**What is left.** If the backup has the range's route, and you declare all the nodes in it lost, the range starts empty without the flag. It may have moved on to nodes that the backup lacks.
-
 **Cost.** The flag is needed where etcd's list is whole too. Two tests in `tests/test_voting.py` now give it.
 
 **Test.** `tests/test_restored_etcd.py` fails without the fix.

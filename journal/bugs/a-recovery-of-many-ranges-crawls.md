@@ -1,4 +1,4 @@
-# A recovery of many ranges crawled (partly open)
+# A recovery of many ranges crawled
 
 **Found by** an independent tester (a model), on what the documents admit.
 
@@ -17,6 +17,4 @@ Such a node may come back with a join, or with later writes. So those ranges go 
 **Tried, and left out.** Having the job scheduler examine a new copy at once gave 487 in one run, and none at all in another, for a cause that we did not find.
 Its timing also led a seed into [a range that stayed closed](kept-copies-wait-for-a-split-that-needs-them.md).
 
-**What stays open.** Ranges that go in turn are about as slow as before.
-
-**Tests.** `tests/test_large_recoveries.py`.
+**Since 0.5.** By [the rule of histories](../histories.md), no silent node can come back, so all ranges go side by side. `tests/test_large_recoveries.py` tests that. The speed was not measured again.

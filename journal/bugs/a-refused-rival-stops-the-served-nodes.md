@@ -1,4 +1,4 @@
-# A refused rival can stop the served nodes after another loss of etcd (open)
+# A refused rival can stop the served nodes after another loss of etcd
 
 **Found by** an independent tester (a model), as a lead from the code. A developer (a model) showed it in a module test.
 
@@ -11,4 +11,4 @@
 
 So the node that knows of a recovery must be quick, and a rival is just such a node.
 
-**Test.** `ANodeThatStartsBringsItsRecoveryToAnEmptyEtcdAtOnce` fails with the wait. The open bug has no test of its own. `test_open_histories.py` shows the same stop after a restore of etcd.
+**Since 0.5.** By [the rule of histories](../histories.md), a starting node never fills an empty etcd, and a running one ignores a rival's. Given-up nodes wait as well, which the undone fix lacked. `InitTest` tests that.

@@ -1,4 +1,4 @@
-# A replaced range takes writes while its successor is closed (open)
+# A replaced range takes writes while its successor is closed
 
 **Found by** an independent tester (a model), on the fixes of recoveries. 0.4.0 does the same.
 
@@ -10,4 +10,4 @@ The range that it replaces went on serving, and a `SET` got `OK` 25 s after the 
 **No fix was attempted**, for lack of time. To learn the routes of closed ranges too is not enough: the rules that bar and bury a log take a known route for a range that has committed its reopening.
 The left-over of a recovery that was never served could then close a live range.
 
-**Test.** `OpenBugARangeTakesNoWritesWhileItsSuccessorIsClosed` in `overlaps_test.cc`. A scenario has no planner, so a fix in the planner needs a test on real processes.
+**Since 0.5.** By [the rule of histories](../histories.md), histories are never merged. `ItMergesNeitherClustersNorHistories` and `tests/test_rival_histories.py` test the refusal.

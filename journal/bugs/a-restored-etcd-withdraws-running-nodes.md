@@ -9,6 +9,4 @@ Compute nodes took them over, and dropped their connections until the nodes had 
 **Fix.** A compute node ignores an empty address if it has seen a later start of that node, and no recovery since.
 The start alone would not do, as a new recovery may empty the address in that same old record. But each recovery first adds itself to the lineage.
 
-**What is left** (read). The pause still comes if the node returned without a restart, or if the backup has it as declared lost. Such a record cannot be told from a new one that must be obeyed.
-
-**Tests.** `withdrawals_test.cc`. With the fix, the tester's script saw no refusal in three restores.
+**Since 0.5.** By [the rule of histories](../histories.md), the handshake keeps given-up nodes out, so a recovery empties no address and the fix above is gone. The pause still comes if the backup has a running node as declared lost (read). That record cannot be told from a new declaration, and lasts until the node has registered again.

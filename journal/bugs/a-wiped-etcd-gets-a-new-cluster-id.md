@@ -16,9 +16,4 @@ That node replaces the record and deletes the other keys at once. The new nodes 
 - Waiting with the founding until three new nodes are there was not built. `systemctl start` returns only once a node has joined, so a setup of one machine after the other would hang.
 - A first version had the new nodes stop by themselves. Its test failed, as each process's client of etcd stays with the first cluster that it finds: the old node locked itself out, and the new ones could not read what had happened.
 
-**Still open.** Three new memory nodes and a compute node see just what they would of a new cluster, and form one. The old nodes are then refused with their data untouched.
-Closing this takes an explicit step to found a cluster. A cluster of over 48 keys in etcd, which is about twenty nodes, does not give way either.
-
-**Cost.** A cluster that is started by hand forms 6 s later. A disk with another cluster's ranges can take the etcd of one that is being set up, as it always could by coming first.
-
-**Tests.** `tests/test_newcomers.py` and `src/control/membership/membership_test.cc`. `tests/test_open_folders.py` shows what is open.
+**Since 0.5.** Three new memory nodes and a compute node still formed a second cluster, as they saw just what they would of a new one. By [the rule of histories](../histories.md), only `weir init` founds a cluster. The wait and the giving way are gone. `tests/test_newcomers.py` and `init_test.cc` test that.

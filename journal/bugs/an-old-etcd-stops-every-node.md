@@ -1,6 +1,6 @@
 # An etcd that is restored from a rival history's backup stops every node
 
-**Status: open. Only its advice is fixed.** An independent tester (a model), on the operator's tools, found it.
+An independent tester (a model), on the operator's tools, found it.
 
 etcd was backed up after a recovery. A disaster destroyed etcd and all nodes that knew of that recovery, and a second one reopened the keys. Later etcd was restored from the backup.
 Every node stopped, with exit code 0, and its log first advised to start it on empty folders. That would have destroyed all data. The status showed dead nodes, and did not mention rivals.
@@ -19,6 +19,4 @@ The nodes could stay, and replace the record once no node of its history has a l
 
 The exit code stays 0. A supervisor would otherwise restart a refused node for ever, and that node could be the first to reach etcd after its next loss.
 
-## Test
-
-`LineageTest.TheRefusalSaysWhatEachChoiceGivesUp`, and `tests/test_open_histories.py`, which is expected to fail.
+**Since 0.5.** By [the rule of histories](../histories.md), a running node treats such an etcd like another cluster's. Every call to etcd reads the record first, so the node learns none of the rival's routes. `test_an_etcd_that_is_restored_from_a_rivals_backup_stops_no_node` tests that.

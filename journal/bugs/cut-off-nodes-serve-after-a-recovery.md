@@ -28,13 +28,11 @@ The first design had the command wait no longer than before. An owner may keep e
 **What stays open, and why.**
 
 - The operator declares a compute node lost that still runs, a firewall refuses connections in its name, or a wiped etcd does not list it. If it reaches most memory nodes, it answers reads, and under `--ack memory` also takes writes.
-- The compute node answers the command and reaches most memory nodes, but neither etcd nor any node that passes the new route on (read).
-- The given-up nodes first return while etcd has lost the route and the range's new nodes are all away. They see just what a cluster of their own would after a power cut that wiped etcd, and that must reopen.
-  Nothing that runs, and no disk that is read, has been written since the recovery began, so no rule can tell the two apart.
+- etcd goes back to before the recovery, and the given-up nodes start before any survivor has reached it. They see just what they would after a power cut at the time of that backup, and that must reopen.
+  Since 0.5 an etcd that is merely empty no longer suffices, and a compute node that answers the command must confirm the recovery: see [the rule of histories](../histories.md).
 - For up to 4.5 s, if the owner was declared lost (read): a pause has also stopped the owner's clock, or the owner reached etcd for a moment between the command's last look and its order.
-- A compute node of release 0.3 does not stop by itself.
 
 The simulator's random runs have no isolation, as their compute nodes never lose etcd in this sense. Only the scenarios do.
 
 **Tests.** `isolation_test.cc` and `AnOwnerWithAQuorumStopsOnceItHearsOfARecovery`. In `tests/test_recovery.py`, `test_given_up_nodes_stop_serving_although_they_are_cut_off`, which first expects the refusal, and `test_nodes_that_etcd_still_hears_from_are_not_given_up`.
-`tests/test_open_recover.py` shows the first and third open cases, and is expected to fail.
+`tests/test_open_recover.py` shows the first open case, and is expected to fail.

@@ -1,4 +1,4 @@
-# One more recovery lifted the refusal of a rival's nodes (partly open)
+# One more recovery lifted the refusal of a rival's nodes
 
 **Found by** an independent tester (a model), on the fixes of recoveries.
 
@@ -18,7 +18,4 @@ The refusal and the manual now give such nodes their own advice: start no other 
 **Wrong guess.** The first advice let the operator change back by starting the others first. But that is a race. In the build that was tried, they waited 6 s before they put their record into an empty etcd. Refused nodes that were started 6 s later got in, and the histories merged (1 run).
 Started 15 s later, they were refused, and both histories were whole (2 of 2 runs).
 
-**What stays open.** An operator who starts both histories against that advice still merges them. A recovery without a record also passes if it shares its leap, a second of the clock, with a recorded one.
-The fourth fault was not attempted. A node knows its promises only once it has opened its copies, which it does after it has joined.
-
-**Tests.** The three `LineageTest` cases with `Record` in their names. Two failed without the fix, and the third guards the exception. `test_a_refused_node_does_not_become_a_member` is expected to fail.
+**Since 0.5.** By [the rule of histories](../histories.md), nodes are refused for not being named, which takes no look at their copies. So that happens before they register, and the check of promises is gone. `ARivalIsRefusedAndLeavesNoTrace` tests that.

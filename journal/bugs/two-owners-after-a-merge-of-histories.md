@@ -18,3 +18,5 @@ A `SET` got `OK`, and a `GET` on another node gave the old value. It took a merg
 **Cost.** A starting range looks at the known routes for each early write. Not measured.
 
 **Tests.** The two scenarios in `overlaps_test.cc` fail without the fix. The tester's script held once in each of its three forms.
+
+**Since 0.5.** By [the rule of histories](../histories.md), histories are never merged, so the split of reopened keys is gone with its tests.

@@ -83,6 +83,9 @@ absl::Status RunUntilSignal(NodeFlags<Options>& flags,
   WEIR_TRY(read.status());
   read->credentials.all_callers_certified = access.credentials.all_callers_certified;
   access = *std::move(read);
+  // A proxy has no etcd, and is no member.
+  if (!access.etcd_endpoints.urls.empty())
+    access.credentials.peer_check = access.etcd_endpoints.lineage;
 
   // Threads inherit the mask, so only sigwait() sees these.
   sigset_t signals;

@@ -54,7 +54,6 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
       options_(options),
       membership_(membership),
       directory_(directory),
-      cluster_(access.credentials.cluster),
       set_draining_(std::move(set_draining)),
       thread_("planner", access.credentials),
       shared_zones_(shared_zones),
@@ -74,17 +73,13 @@ Controller::~Controller() { thread_.Stop(); }
 
 // On the mirror's thread.
 void Controller::Learn(const ClusterState& news) {
-  // The node may have joined before the cluster had an id.
-  if (news.record) cluster_->Adopt(news.record->id);
   if (news.record) directory_.RaiseLevel(news.record->level);
   // First, as they bar the copies that a recovery gave up, which the addresses lead to.
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
   directory_.Learn(news.recovery_orders);
-  withdrawals_.Learn(news);
   for (const auto& [name, member] : news.members) {
-    if (member.lost || !withdrawals_.IsOutdated(member)) {
-      directory_.SetAddress(name, member.lost ? "" : member.address);
-    }
+    // `weir node lost` writes none for a node that etcd did not list.
+    if (!member.address.empty()) directory_.SetAddress(name, member.address);
     directory_.SetLost(name, member.lost);
     directory_.SetZone(name, member.zone);
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);

@@ -6,7 +6,6 @@
 #include "compute/planner/feed_keeper.h"
 #include "compute/planner/planner.h"
 #include "compute/planner/reach.h"
-#include "compute/planner/withdrawals.h"
 #include "control/etcd/mirror.h"
 #include "control/membership/cluster.h"
 #include "control/membership/membership.h"
@@ -47,11 +46,9 @@ class Controller {
   Planner::Options options_;
   Membership& membership_;
   Directory& directory_;
-  const std::shared_ptr<io::ClusterId> cluster_;
   const std::function<void(bool)> set_draining_;
   // On the mirror's thread.
   bool draining_ = false;
-  Withdrawals withdrawals_;
 
   io::LoopThread thread_;
   // On the loop's thread.

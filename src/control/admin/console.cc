@@ -16,7 +16,17 @@ absl::Status LockDropped() {
   return absl::UnavailableError("etcd has dropped this command's lock; run it again");
 }
 
+io::Credentials WithCheck(io::Credentials credentials, std::shared_ptr<io::PeerCheck> check) {
+  credentials.peer_check = std::move(check);
+  return credentials;
+}
+
 }  // namespace
+
+Console::Console(const Access& access)
+    : cluster_(access.credentials.cluster),
+      etcd_(access.etcd_endpoints),
+      loop_(io::EventLoop::Create(WithCheck(access.credentials, roll_call_))) {}
 
 Console::~Console() {
   if (lease_) etcd_.RevokeLease(*lease_).IgnoreError();
@@ -60,8 +70,11 @@ absl::Status Console::Refresh() {
 
 absl::Status Console::Look() {
   auto state = ReadStateOf(*cluster_, etcd_);
-  WEIR_TRY(state.status());
-  if (!state->record) return NoCluster();
+  if (!state.ok() || !state->record) {
+    roll_call_->SetLineage(std::nullopt);
+    return state.ok() ? NoCluster() : state.status();
+  }
+  roll_call_->SetLineage(state->record->lineage);
   Look(*std::move(state));
   return absl::OkStatus();
 }
@@ -78,7 +91,6 @@ void Console::Look(ClusterState state) {
     });
   });
   while (!done) loop_->Turn(1s);
-  survey_.wall_time = Duration(loop_->WallTime());
   cluster_view_ = ClusterView::Draw(state_, survey_);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/base/clock.h"
+#include "control/admin/roll_call.h"
 #include "control/etcd/etcd.h"
 #include "control/membership/cluster.h"
 #include "control/view/cluster_view.h"
@@ -11,10 +12,7 @@ namespace weir::control {
 // An operator's blocking view of a cluster.
 class Console {
  public:
-  explicit Console(const Access& access)
-      : cluster_(access.credentials.cluster),
-        etcd_(access.etcd_endpoints),
-        loop_(io::EventLoop::Create(access.credentials)) {}
+  explicit Console(const Access& access);
   ~Console();
 
   // Reads etcd and asks every node. Fails if etcd does, or holds no cluster or another.
@@ -76,6 +74,7 @@ class Console {
     });
   }
 
+  const RollCall& roll_call() const { return *roll_call_; }
   Etcd& etcd() { return etcd_; }
   io::EventLoop& loop() { return *loop_; }
   NodeClient& node_client() { return node_client_; }
@@ -84,6 +83,7 @@ class Console {
   static absl::Status Failure(const LaneId& lane_id, rpc::Code code, std::string_view detail);
 
   const std::shared_ptr<io::ClusterId> cluster_;
+  const std::shared_ptr<RollCall> roll_call_ = std::make_shared<RollCall>();
   Etcd etcd_;
   std::unique_ptr<io::EventLoop> loop_;
   NodeClient node_client_{*loop_};

@@ -5,6 +5,8 @@
 #include "common/base/check.h"
 #include "control/admin/console.h"
 #include "control/etcd/registry.h"
+#include "control/recovery/lineage_record.h"
+#include "control/recovery/reopening.h"
 #include "control/view/closure.h"
 #include "control/view/upgrade.h"
 
@@ -25,6 +27,18 @@ absl::Status CheckAllIsSeen(const Console& console, const std::string& local_dir
                                           Command("status", local_dir)));
   }
   return absl::OkStatus();
+}
+
+// Earlier releases let the nodes that a recovery gave up come back, and some left no record of it.
+// While all keys are served and no memory node is missing, those can be retired.
+absl::Status NameFirstSurvivors(Console& console, const std::string& local_dir) {
+  const ClusterRecord& record = *console.state().record;
+  if (record.level < kSurvivorsLevel || LevelOf(record.lineage) >= kSurvivorsLevel)
+    return absl::OkStatus();
+  WEIR_TRY(CheckAllReachEtcd(console));
+  const Epoch highest = HighestEpoch(console.state(), console.survey(), console.cluster_view());
+  const absl::Status recorded = RecordInLineage(console, highest + 1, local_dir);
+  return absl::IsCancelled(recorded) ? absl::AbortedError(recorded.message()) : recorded;
 }
 
 }  // namespace
@@ -72,7 +86,10 @@ absl::Status FinishUpgrade(const Access& access, absl::FunctionRef<void(const st
                    .status());
     }
     WEIR_TRY(CheckAllIsSeen(console, access.local_dir));
-    if (upgrade.logs_behind == 0) return Route{};
+    if (upgrade.logs_behind == 0) {
+      WEIR_TRY(NameFirstSurvivors(console, access.local_dir));
+      return Route{};
+    }
     return absl::AbortedError(fmt::format("{} ranges have yet to reach level {}; run it again",
                                           upgrade.logs_behind, upgrade.level));
   };

@@ -89,14 +89,11 @@ TEST_F(InitTest, ItLeavesAWipedEtcdToTheRunningNodes) {
   EXPECT_EQ(again.record.id, id);
 }
 
-TEST_F(InitTest, ANodeDoesNotBringItsRecoveryToARestoredEtcdByItself) {
+// The nodes that the recovery has retired would be served while it waited.
+TEST_F(InitTest, ANodeThatStartsBringsItsRecoveryToARestoredEtcd) {
   ASSERT_TRUE(Run({.folders = {{.id = "old"}}}).ok());
-  const ClusterRecord folders{.id = "old", .lineage = kRecovered};
-  auto node = Start("m0", folders);
-  EXPECT_TRUE(Eventually([&] { return State().waiting.contains("m0"); }));
-  EXPECT_EQ(State().record->lineage, Lineage());
-  EXPECT_EQ(Run({.folders = {folders}}).value().deed, kPutBack);
-  EXPECT_TRUE(node.get().ok());
+  EXPECT_TRUE(Start("m0", ClusterRecord{.id = "old", .lineage = kRecovered}).get().ok());
+  EXPECT_EQ(State().record->lineage, kRecovered);
 }
 
 TEST_F(InitTest, ItMergesNeitherClustersNorHistories) {

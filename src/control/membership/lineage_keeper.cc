@@ -109,6 +109,7 @@ absl::Status LineageKeeper::Reconcile() {
 }
 
 absl::StatusOr<RecoveryId> LineageKeeper::SaveIfDue() {
+  if (role_ == Role::kCompute) return known_->get().latest();  // It keeps nothing on disk.
   const std::lock_guard lock(saving_);
   if (Lineage lineage = known_->get(); save_ && lineage != saved_) {
     WEIR_TRY(save_(lineage));

@@ -69,7 +69,7 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
   for (bool told = false; may_try_again();) {
     if (absl::IsNotFound(status)) {
       // The next attempt meets whatever etcd has against it.
-      membership->AwaitInit(std::string(status.message())).IgnoreError();
+      membership->AwaitInit().IgnoreError();
       deadline = Now() + membership->options_.patience;
     } else if (!std::exchange(told, true)) {
       spdlog::warn("{}; trying for {}{}", std::string(status.message()),
@@ -84,7 +84,6 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
     status = attempt();
   }
   WEIR_TRY(status);
-  membership->RestoreLevel().IgnoreError();  // Each renewal tries again.
   const Options& joined = membership->options_;
   membership->lineage_keeper_.emplace(joined.etcd_endpoints, membership->participant(),
                                       joined.member.role, joined.on_retired);
@@ -117,27 +116,32 @@ Participant Membership::participant() const {
 }
 
 absl::Status Membership::Register() {
-  if (lease_ != 0) WEIR_TRY(Refill());
+  WEIR_TRY(Refill());
   WEIR_TRY(ClaimName());
   return options_.member.role == Role::kCompute ? Campaign() : absl::OkStatus();
 }
 
+// A starting node adds its recoveries too, or those that they retired would be served meanwhile.
 absl::Status Membership::Refill() {
   const auto refill = [this](std::optional<ClusterRecord>& record) {
-    if (!record && ack_differs_) {
-      return absl::UnavailableError("etcd is empty, and this node's --ack is not the cluster's");
-    }
-    if (!record) record = ClusterRecord{.ack_disk = options_.ack_disk};
-    if (record->id.empty()) {
+    if (lease_ != 0 && (!record || record->id.empty())) {
+      if (!record && ack_differs_) {
+        return absl::UnavailableError("etcd is empty, and this node's --ack is not the cluster's");
+      }
+      if (!record) record = ClusterRecord{.ack_disk = options_.ack_disk};
       record->id = options_.cluster_id;
       record->formed = true;  // It may hold data, so no first range must be made again.
     }
     WEIR_TRY(Admit(record));
-    record->Extend(etcd_.known_lineage().get());
+    record->Extend(OwnLineage(*record));
     record->level = std::max(record->level, options_.stored_level());
     return absl::OkStatus();
   };
   return ChangeRecord(etcd_, refill).status();
+}
+
+Lineage Membership::OwnLineage(const ClusterRecord& record) const {
+  return lease_ != 0 ? etcd_.known_lineage().get() : options_.lineage.value_or(record.lineage);
 }
 
 // NotFound if the node has to wait.
@@ -158,22 +162,18 @@ absl::Status Membership::Admit(const std::optional<ClusterRecord>& record) const
         fmt::format("the cluster runs with --ack {}, but this node was given --ack {}",
                     AckName(record->ack_disk), AckName(options_.ack_disk)));
   }
-  const Lineage own =
-      runs ? etcd_.known_lineage().get() : options_.lineage.value_or(record->lineage);
-  WEIR_TRY(CheckHistory(record->lineage, own, participant(), options_.member.role));
-  if (!runs && !record->lineage.Includes(own))
-    return absl::NotFoundError("etcd has lost a recovery that this node has been through");
+  WEIR_TRY(CheckHistory(record->lineage, OwnLineage(*record), participant(), options_.member.role));
   return CheckLevel(std::max(record->level, options_.stored_level()));
 }
 
-absl::Status Membership::AwaitInit(std::string_view cause) {
+absl::Status Membership::AwaitInit() {
   if (noted_waiting_at_ && Now() < *noted_waiting_at_ + kWaitingNotePause) return absl::OkStatus();
   const bool is_used = !options_.cluster_id.empty();
   if (!std::exchange(noted_waiting_at_, Now())) {
     const std::string command = fmt::format("weir init --etcd-endpoints {}{}",
                                             ShellWord(absl::StrJoin(etcd_.endpoints(), ",")),
                                             options_.ack_disk ? "" : " --ack memory");
-    spdlog::warn("{}, so this node waits. {}{}: {}{}", cause,
+    spdlog::warn("etcd holds no cluster, so this node waits. {}{}: {}{}",
                  is_used ? "If no other node runs, run"
                          : "If etcd has lost one, start a memory node that has its data. To found "
                            "a new one, run",
@@ -207,7 +207,8 @@ absl::Status Membership::RestoreLevel() {
   return absl::IsCancelled(status) ? absl::OkStatus() : status;
 }
 
-// Owners that reached one node under two names could count it twice in a quorum.
+// A new node at a member's address is most likely that member under a wrong name. Nodes with data
+// may have exchanged their addresses, and the handshake tells them apart.
 absl::Status Membership::CheckAddress() {
   const Member& self = options_.member;
   const auto state = ReadState(etcd_, MemberKey(""));
@@ -215,6 +216,9 @@ absl::Status Membership::CheckAddress() {
   for (const auto& [name, other] : state->members) {
     if (name == self.name || other.role != self.role || other.address != self.address) continue;
     if (other.lost) continue;
+    const absl::StatusOr<Etcd::Entry> live = etcd_.Get(LiveKey(name));
+    WEIR_TRY(live.status());
+    if (!live->value && !options_.cluster_id.empty()) continue;
     return absl::AlreadyExistsError(fmt::format(
         "the address {0} belongs to {1}; if that node is gone for good, run: weir node lost {1}",
         self.address, name));
@@ -311,6 +315,7 @@ void Membership::Learn(const ClusterRecord& record) {
   if (lease_ == 0) {
     options_.cluster_id = record.id;
     record_was_lost_ = record.formed && !record.first_range;
+    etcd_.known_lineage().SetSelf(participant());
     if (options_.lineage) etcd_.known_lineage().Learn(*options_.lineage);
   }
   level_ = std::max(record.level, options_.stored_level());

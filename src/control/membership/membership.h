@@ -20,8 +20,8 @@ inline constexpr int kRenewalsPerLease = 3;
 //
 // A node that finds a later process under its name gives the name up for good.
 //
-// A node that starts never writes the cluster's record. It waits for `weir init`, or for a running
-// node to put back what etcd has lost.
+// A node that starts never creates the cluster's record. It waits for `weir init`, or for a running
+// node to put that back.
 //
 // A compute node's drain ends when it leaves or joins, and so never with a lease that is lost.
 class Membership {
@@ -75,7 +75,8 @@ class Membership {
   absl::Status Register();
   absl::Status Refill();
   absl::Status Admit(const std::optional<ClusterRecord>& record) const;
-  absl::Status AwaitInit(std::string_view cause);
+  absl::Status AwaitInit();
+  Lineage OwnLineage(const ClusterRecord& record) const;
   Participant participant() const;
   absl::Status CheckLevel(uint32_t level) const;
   absl::Status RestoreLevel();

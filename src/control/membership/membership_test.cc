@@ -100,6 +100,24 @@ TEST_F(MembershipTest, RefusalsNameTheirCause) {
   EXPECT_TRUE(State().leases.contains("m0"));
 }
 
+TEST_F(MembershipTest, MemoryNodesWithDataMayExchangeTheirAddressesOnceBothHaveStopped) {
+  const auto at = [&](const std::string& name, const std::string& address) {
+    Membership::Options options = Node(name);
+    options.member.address = address;
+    options.cluster_id = State().record->id;
+    return options;
+  };
+  ASSERT_TRUE(Membership::Join(Node("m0")).ok());
+  auto running = *Membership::Join(Node("m1"));
+  EXPECT_THAT(Refusal(at("m0", "m1:1")), HasSubstr("belongs to m1"));
+  running.reset();
+  Membership::Options renamed = at("m2", "m1:1");
+  renamed.cluster_id.clear();
+  EXPECT_THAT(Refusal(renamed), HasSubstr("belongs to m1"));
+  const auto first = Membership::Join(at("m0", "m1:1"));
+  EXPECT_TRUE(first.ok() && Membership::Join(at("m1", "m0:1")).ok());
+}
+
 TEST_F(MembershipTest, ARestartedNodeDoesNotWaitForItsOldLease) {
   const int64_t old_lease = *etcd.GrantLease(1h);
   const Etcd::Entry remains[] = {{MemberKey("c0"), ToValue(Node("c0").member)},

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "control/admin/console.h"
-#include "control/recovery/reopening.h"
 
 namespace weir::control {
 
-// Adds a plan, whose reopenings all have a take, to the cluster's lineage. It then waits until the
-// nodes that are to hold its ranges have saved that. The plan must come from the console's last
-// look. Cancelled if it is outdated.
-absl::Status RecordInLineage(Console& console, std::span<const Reopening> plan);
+// Aborted while a node that answers lacks a lease in etcd, as it would not hear of a recovery.
+absl::Status CheckAllReachEtcd(const Console& console);
+
+// Adds a recovery to the cluster's lineage. Its survivors are the nodes that answered the console's
+// last look, and all others are retired for good. It then waits until the survivors have saved it.
+// The epoch must be above all that the look shows. Cancelled if that look is outdated.
+absl::Status RecordInLineage(Console& console, Epoch epoch, const std::string& local_dir);
 
 }  // namespace weir::control

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <deque>
-#include <nlohmann/json.hpp>
 
 #include "common/base/check.h"
 #include "common/base/lists.h"
@@ -13,7 +12,6 @@
 #include "control/membership/membership.h"
 #include "control/recovery/lineage_record.h"
 #include "control/recovery/reopening.h"
-#include "control/recovery/spot_check.h"
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
@@ -230,28 +228,6 @@ std::set<std::string> SilentNodesToShutOut(const Console& console) {
   return nodes;
 }
 
-// The silent nodes that a plan was made without.
-class Premise {
- public:
-  explicit Premise(const Console& console) : given_up_(SilentNodesToShutOut(console)) {
-    for (const auto& [node, answer] : console.survey().inventories) {
-      if (answer.reply) answering_.insert(node);
-    }
-  }
-
-  bool Holds(const Console& console) const {
-    return std::ranges::none_of(console.survey().inventories, [&](const auto& entry) {
-      const auto& [node, answer] = entry;
-      return (answer.reply && !answering_.contains(node)) ||
-             (given_up_.contains(node) && console.state().leases.contains(node));
-    });
-  }
-
- private:
-  std::set<std::string> given_up_;
-  std::set<std::string> answering_;
-};
-
 bool NeedsOnlyAnOwner(const Console& console, const wire::Take& take) {
   const RangeView* view = console.cluster_view().Find(take.range.bounds.start);
   return view != nullptr && view->id() == take.range.id && view->HasCopy() &&
@@ -296,22 +272,14 @@ absl::Status Failure(const Reopening& reopening, const absl::Status& cause) {
       std::string(cause.message()), reopening.cramped.empty() ? "" : ".", LackOfRoom(reopening)));
 }
 
-// One reopening on its way. It ends as Cancelled if a node has come back since the plan was made,
-// or a copy has changed.
+// One reopening on its way. It ends as Cancelled if a copy has changed since the plan.
 class Order {
  public:
-  Order(const Recovery& recovery, Console& console, const Premise& premise,
-        const Reopening& reopening)
-      : recovery_(recovery),
-        console_(console),
-        premise_(premise),
-        reopening_(reopening),
-        take_(*reopening.take) {}
+  Order(const Recovery& recovery, Console& console, const Reopening& reopening)
+      : recovery_(recovery), console_(console), reopening_(reopening), take_(*reopening.take) {}
 
   bool ended() const { return !absl::IsAborted(outcome_); }
   bool awaits_answer() const { return awaits_answer_; }
-  // A lane has said that it serves the range. It ends only once a survey shows a quorum.
-  bool taken() const { return taken_; }
 
   // Acts on the console's last survey. The order must outlive the answer that it may then await.
   void Advance() { outcome_ = Attempt(); }
@@ -319,8 +287,7 @@ class Order {
   // Tells how it has ended, or gives it up.
   absl::Status Conclude() {
     // Unless the damage is news, a new plan with the same nodes would do no better.
-    if (absl::IsAborted(outcome_) ||
-        (absl::IsCancelled(outcome_) && premise_.Holds(console_) && !reopening_.damage.empty())) {
+    if (absl::IsAborted(outcome_) || (absl::IsCancelled(outcome_) && !reopening_.damage.empty())) {
       const std::string damage = DamageInTheWay(take_, console_.survey());
       if (!damage.empty()) outcome_ = absl::FailedPreconditionError(damage);
     }
@@ -339,7 +306,7 @@ class Order {
     const std::string key = RecoveryOrderKey(take_.range.bounds);
     const ReopeningStage stage =
         StageOf(take_, lane_id_, console_.survey(), console_.cluster_view());
-    if (stage.outdated || (!lane_id_ && !premise_.Holds(console_))) return absl::CancelledError();
+    if (stage.outdated) return absl::CancelledError();
     if (!lane_id_) recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_));
     if (stage.served != nullptr) {
       WEIR_TRY(WriteRoutes(console_.etcd(), {stage.served, 1}));
@@ -360,19 +327,16 @@ class Order {
 
   void OnAnswer(const absl::Status& answer) {
     awaits_answer_ = false;
-    taken_ = answer.ok();
     expired_ = absl::IsOutOfRange(answer);
-    if (!taken_) outcome_ = expired_ ? absl::AbortedError(answer.message()) : answer;
+    if (!answer.ok()) outcome_ = expired_ ? absl::AbortedError(answer.message()) : answer;
   }
 
   const Recovery& recovery_;
   Console& console_;
-  const Premise& premise_;
   const Reopening& reopening_;
   const wire::Take& take_;
   std::optional<LaneId> lane_id_;
   bool awaits_answer_ = false;
-  bool taken_ = false;
   bool expired_ = false;
   absl::Status outcome_;
 };
@@ -399,24 +363,12 @@ size_t BatchSize(const Console& console, std::span<const Reopening> reopenings) 
   return count;
 }
 
-// A silent node may come back at any moment, with later writes or with a join of the next keys. So
-// each range then waits for the one below, and for a new check. Otherwise they go side by side.
-std::deque<Order> BeginBatch(const Recovery& recovery, Console& console, const Premise& premise,
+std::deque<Order> BeginBatch(const Recovery& recovery, Console& console,
                              std::span<const Reopening> reopenings) {
-  const auto gives_up_silent_node = [&](const Reopening& reopening) {
-    return std::ranges::any_of(reopening.given_up,
-                               [&](const auto& node) { return !console.survey().Answers(node); });
-  };
-  const bool in_turn = !SilentMemoryNodes(console.state(), console.survey()).empty() ||
-                       std::ranges::any_of(reopenings, gives_up_silent_node);
   const Instant end = Now() + kBatchTimeMax;
   std::deque<Order> batch;
   for (const Reopening& reopening : reopenings) {
-    if (in_turn && !batch.empty()) {
-      AwaitAnswers(console, batch);
-      if (!batch.back().taken() || !SurveyStillHolds(console, reopening.bounds)) break;
-    }
-    batch.emplace_back(recovery, console, premise, reopening).Advance();
+    batch.emplace_back(recovery, console, reopening).Advance();
     if (batch.back().ended() || Now() > end) break;
   }
   AwaitAnswers(console, batch);
@@ -440,26 +392,17 @@ absl::Status FinishBatch(Console& console, std::deque<Order>& batch) {
   return outcome;
 }
 
-// Those that have a take, in their order.
+// The plan must come from the console's last look.
 absl::Status CarryOut(const Recovery& recovery, Console& console,
-                      std::vector<Reopening> reopenings) {
-  const Premise premise(console);
-  std::erase_if(reopenings, [](const Reopening& reopening) { return !reopening.take.ok(); });
-  WEIR_TRY(RecordInLineage(console, reopenings));
+                      const std::vector<Reopening>& reopenings) {
+  if (reopenings.empty()) return absl::OkStatus();
+  WEIR_TRY(RefusalIn(reopenings));
+  WEIR_TRY(RecordInLineage(console, reopenings.front().take->epoch, recovery.access.local_dir));
   for (std::span<const Reopening> rest(reopenings); !rest.empty();) {
     WEIR_TRY(console.Refresh());
-    std::deque<Order> batch =
-        BeginBatch(recovery, console, premise, rest.first(BatchSize(console, rest)));
+    std::deque<Order> batch = BeginBatch(recovery, console, rest.first(BatchSize(console, rest)));
     WEIR_TRY(FinishBatch(console, batch));
     rest = rest.subspan(batch.size());
-  }
-  return absl::OkStatus();
-}
-
-// Of the first that has no take.
-absl::Status RefusalIn(const std::vector<Reopening>& reopenings) {
-  for (const Reopening& reopening : reopenings) {
-    if (!reopening.take.ok()) return Failure(reopening, reopening.take.status());
   }
   return absl::OkStatus();
 }
@@ -516,35 +459,46 @@ absl::Status CheckNoOwnerIsLeft(const Console& console, const std::string& local
       Command("node lost " + owners.front(), local_dir)));
 }
 
-// Without the token of its clean stop, the node's copies do not vote when it returns. So no owner
-// that has missed the recovery finds a quorum in them.
-absl::Status VoidToken(Etcd& etcd, const std::string& node) {
-  const absl::StatusOr<Etcd::Entry> entry = etcd.Get(JournalKey(node));
-  WEIR_TRY(entry.status());
-  auto mark = nlohmann::json::parse(entry->value.value_or(""), nullptr, /*allow_exceptions=*/false);
-  if (!mark.is_object() || mark.erase("token") == 0) return absl::OkStatus();
-  const Etcd::Entry change{entry->key, mark.dump()};
-  const absl::StatusOr<bool> voided = etcd.Commit({&*entry, 1}, {&change, 1});
-  WEIR_TRY(voided.status());
-  if (*voided) return absl::OkStatus();
-  return absl::FailedPreconditionError(node + " has just started; run this again");
+bool HasKeysToReopen(const Console& console) {
+  const auto is_closed = [&](const RangeView& view) {
+    return WhyClosed(view, console.state(), console.survey()).has_value();
+  };
+  return std::ranges::any_of(console.cluster_view().ranges, is_closed) ||
+         (console.state().record->formed && !Gaps(console.cluster_view()).empty());
 }
 
-// Leaves the console with a look in which each node to be given up has neither a lease nor a token.
-absl::Status ShutOutSilentNodes(const Recovery& recovery, Console& console) {
+// Every refusal that one look can show.
+absl::Status FindRefusal(const Recovery& recovery, const Console& console) {
+  const std::string& local_dir = recovery.access.local_dir;
+  if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
+  if (!HasKeysToReopen(console)) return absl::OkStatus();
+  WEIR_TRY(CheckAllCanBeReopened(console.state(), console.survey(), console.cluster_view(),
+                                 local_dir, recovery.no_unlisted_nodes,
+                                 recovery.accept_disputed_keys));
+  WEIR_TRY(CheckNoOwnerIsLeft(console, local_dir));
+  if (console.state().record->level < kSurvivorsLevel) {
+    return absl::FailedPreconditionError(fmt::format(
+        "an earlier release could not keep out the nodes that a recovery gives up, so first run "
+        "`{}`. That sets level {} although it cannot end while keys are closed",
+        Command("upgrade finish", local_dir), kSurvivorsLevel));
+  }
+  return CheckAllReachEtcd(console);
+}
+
+// Leaves the console with a look from which to plan.
+absl::Status Prepare(const Recovery& recovery, Console& console) {
   const Instant began = Now();
   Instant quiet_since = began;
-  for (std::set<std::string> voided;;) {
+  for (std::optional<Instant> refused_at;; console.Pause(kLookPause)) {
+    WEIR_TRY(console.Refresh());
     WEIR_TRY(AwaitEndOfLeases(console, began, quiet_since, recovery.tell));
-    if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
-    WEIR_TRY(CheckNoOwnerIsLeft(console, recovery.access.local_dir));
-    const size_t count_before = voided.size();
-    for (const auto& node :
-         SilentNodesToGiveUp(console.state(), console.survey(), console.cluster_view())) {
-      if (voided.insert(node).second) WEIR_TRY(VoidToken(console.etcd(), node));
-    }
-    if (voided.size() == count_before) return absl::OkStatus();
-    WEIR_TRY(console.Refresh());  // One may have started just before.
+    absl::Status refusal = FindRefusal(recovery, console);
+    if (!refused_at) refused_at = Now();
+    // A node may be about to register again, and a gap also shows while a range splits.
+    const Duration patience = absl::IsAborted(refusal)                ? kRegisteringTime
+                              : !Gaps(console.cluster_view()).empty() ? kGapPatience
+                                                                      : 0s;
+    if (refusal.ok() || Now() >= *refused_at + patience) return refusal;
   }
 }
 
@@ -588,7 +542,6 @@ absl::StatusOr<size_t> RefoundGaps(const Recovery& recovery, Console& console) {
         PlanRefounding(gap, console.state(), console.survey(), console.cluster_view(), local_dir,
                        recovery.accept_disputed_keys);
     WEIR_TRY(CarryOut(recovery, console, reopenings));
-    WEIR_TRY(RefusalIn(reopenings));
     ++count;
   }
   return count;
@@ -603,26 +556,21 @@ absl::Status EndSettledRecoveryOrders(Console& console) {
 }
 
 absl::Status ReopenAll(const Recovery& recovery, Console& console) {
-  // Filling a gap lets the ranges above it be reopened, in another round.
-  for (size_t waiting_before = SIZE_MAX;;) {
-    WEIR_TRY(ShutOutSilentNodes(recovery, console));
-    const std::vector<Reopening> reopenings = PlanReopenings(
-        console.state(), console.survey(), console.cluster_view(), recovery.access.local_dir,
-        recovery.no_unlisted_nodes, recovery.accept_disputed_keys);
-    WEIR_TRY(CarryOut(recovery, console, reopenings));
-    const size_t waiting =
-        std::ranges::count_if(reopenings, [](const Reopening& one) { return !one.take.ok(); });
-    const absl::StatusOr<size_t> gap_count = RefoundGaps(recovery, console);
-    WEIR_TRY(gap_count.status());
-    WEIR_TRY(console.Refresh());
-    if (waiting == 0) {
-      WEIR_TRY(CheckNoGapLasts(recovery.access, console));
-      if (reopenings.empty() && *gap_count == 0 && waiting_before == SIZE_MAX)
-        recovery.tell("No range is closed for fear of lost writes.");
-    }
-    if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return RefusalIn(reopenings);
-    waiting_before = waiting;
+  WEIR_TRY(Prepare(recovery, console));
+  const std::vector<Reopening> reopenings = PlanReopenings(
+      console.state(), console.survey(), console.cluster_view(), recovery.access.local_dir,
+      recovery.no_unlisted_nodes, recovery.accept_disputed_keys);
+  WEIR_TRY(CarryOut(recovery, console, reopenings));
+  const absl::StatusOr<size_t> gap_count = RefoundGaps(recovery, console);
+  WEIR_TRY(gap_count.status());
+  WEIR_TRY(console.Refresh());
+  WEIR_TRY(CheckNoGapLasts(recovery.access, console));
+  if (reopenings.empty() && *gap_count == 0) {
+    recovery.tell("No range is closed for fear of lost writes.");
+  } else {
+    recovery.tell("A memory node that took no part can start again only on empty folders.");
   }
+  return absl::OkStatus();
 }
 
 }  // namespace

@@ -198,11 +198,11 @@ TEST_F(MissedJoinTest, ARangeThatARemovalMarkShowsJoinedWaitsForSilentNodes) {
   Hold("m0", lower);
   Hold("m0", upper);
   survey.inventories["m5"].reply.reset();
-  EXPECT_TRUE(Plan().at(1).take.ok());
+  EXPECT_FALSE(Has(Plan().at(1).given_up, "m5"));
   survey.inventories["m3"].reply->departures.push_back({2, upper.epoch, /*commit=*/100});
-  EXPECT_THAT(Plan().at(1).take.status().message(), HasSubstr("bring back m5"));
-  state.members["m5"].lost = true;
-  EXPECT_TRUE(Plan().at(1).take.ok());
+  EXPECT_TRUE(Has(Plan().at(1).given_up, "m5"));
+  EXPECT_THAT(CheckNoneIsMissing(state, survey, ClusterView::Draw(state, survey), "").message(),
+              HasSubstr("m5"));
 }
 
 }  // namespace

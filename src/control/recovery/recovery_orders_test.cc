@@ -43,15 +43,6 @@ TEST_F(RecoveryOrdersTest, APlanLeapsAboveTheLineage) {
   EXPECT_EQ(Plan().at(0).take.value().epoch, 8 * kEpochLeap);
 }
 
-TEST_F(RecoveryOrdersTest, ALaterPlanLeapsFurtherThoughNothingTellsOfTheEarlier) {
-  Note({}, RecoveryOrderValue(kEpochLeap));
-  survey.wall_time = 1'800'000'000s;
-  const Epoch earlier = Plan().at(0).take.value().epoch;
-  survey.wall_time += 1s;
-  EXPECT_TRUE(RecoveredBetween(earlier + 1000, Plan().at(0).take.value().epoch));
-  EXPECT_LT(earlier, Epoch{1} << 53);
-}
-
 TEST_F(RecoveryOrdersTest, OneIsSettledOnceItsKeysAreServedByARangeThatItDoesNotGiveUp) {
   const auto settled = [&] {
     return SettledRecoveryOrders(state, ClusterView::Draw(state, survey));

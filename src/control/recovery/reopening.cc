@@ -8,7 +8,6 @@
 #include "control/view/closure.h"
 #include "control/view/placement.h"
 #include "protocol/quorum/latest_copy.h"
-#include "protocol/quorum/range_below.h"
 
 namespace weir::control {
 namespace {
@@ -29,38 +28,6 @@ std::vector<quorum::NodeCopy> CopiesOf(const Bounds& keys, const Survey& survey)
   return copies;
 }
 
-// Above that of any range that may have had the same keys. Each second counts as one leap, for
-// the sake of unseen recoveries that are in no lineage, or whose history is merged with this one.
-Epoch LeapingEpoch(const ClusterState& state, const Survey& survey,
-                   const ClusterView& cluster_view) {
-  // 2025, which keeps epochs exact in JSON readers that use doubles.
-  constexpr Duration kOrigin = 1'735'689'600s;
-  Epoch highest = kEpochLeap * (std::max(survey.wall_time - kOrigin, Duration{}) / 1s);
-  for (const auto& [id, route] : state.routes) highest = std::max(highest, route.epoch);
-  for (const RangeView& view : cluster_view.ranges) highest = std::max(highest, view.route.epoch);
-  for (const auto& [bounds, epoch] : state.recovery_orders.epochs())
-    highest = std::max(highest, epoch);
-  if (state.record) highest = std::max(highest, state.record->lineage.latest().epoch);
-  // The cluster view leaves out obsolete ranges, whose copies would make the recovery order expire.
-  for (const auto& [node, inventory] : survey.inventories) {
-    if (!inventory.reply) continue;
-    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
-      highest = std::max({highest, copy.logged_epoch, copy.route.epoch});
-    }
-  }
-  return highest + kEpochLeap;
-}
-
-const std::string& LoggedEnd(const quorum::NodeCopy& copy) {
-  return copy.summary->logged().bounds.end;
-}
-
-std::vector<quorum::NodeCopy> CopiesByEnd(const Survey& survey) {
-  std::vector<quorum::NodeCopy> copies = CopiesOf(Bounds(), survey);
-  std::ranges::stable_sort(copies, {}, LoggedEnd);
-  return copies;
-}
-
 // What all the parts of one plan share.
 struct Look {
   const ClusterState& state;
@@ -69,31 +36,10 @@ struct Look {
   const std::string& local_dir;
   bool may_start_empty = true;
   bool may_take_disputed = true;
-  Epoch epoch = LeapingEpoch(state, survey, cluster_view);
+  Epoch epoch = HighestEpoch(state, survey, cluster_view) + kEpochLeap;
   std::vector<Bounds> gaps = Gaps(cluster_view);
-  std::vector<quorum::NodeCopy> copies_by_end = CopiesByEnd(survey);
   Placement placement{state, survey};  // With the copies that are planned so far.
 };
-
-std::string EndOfRangeBelow(const Look& look, const std::string& key) {
-  quorum::RangeBelow below(key);
-  auto copy = std::ranges::upper_bound(look.copies_by_end, key, {}, LoggedEnd);
-  while (copy != look.copies_by_end.begin() && below.end().empty()) {
-    --copy;
-    below.Hear(copy->node, *copy->summary);
-  }
-  return below.end();
-}
-
-// Fails unless all of `nodes` are declared lost.
-absl::Status CheckLost(const Look& look, Names nodes, std::string_view trouble,
-                       std::string_view aim) {
-  std::erase_if(nodes, [&](const auto& node) { return look.state.IsLost(node); });
-  if (nodes.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("{}; bring back {}, or to {}, first run `{}` for each", trouble,
-                  fmt::join(nodes, " or "), aim, Command("node lost NAME", look.local_dir)));
-}
 
 // Those that may hold writes which no answering copy has.
 Names Unheard(const Closure& closure) {
@@ -114,10 +60,8 @@ std::string DisputedKeys(const quorum::Part& part) {
   return fmt::format("{}", fmt::join(descriptions, " and "));
 }
 
-absl::Status CheckSource(const Look& look, const RangeView& view, const Closure& closure,
-                         const quorum::Part& part) {
+absl::Status CheckSource(const Look& look, const quorum::Part& part) {
   if (part.latest == nullptr) {
-    WEIR_TRY(CheckLost(look, Unheard(closure), "no copy of it answers", "start it empty"));
     if (look.may_start_empty) return absl::OkStatus();
     return absl::FailedPreconditionError("no copy of it answers; " +
                                          UnlistedNodesRemedy(look.local_dir));
@@ -137,14 +81,7 @@ absl::Status CheckSource(const Look& look, const RangeView& view, const Closure&
         part.latest->node, keys,
         Command("recover --accept-loss --accept-disputed-keys", look.local_dir)));
   }
-  if (view.HasCopy() && quorum::KeysOf(*view.BestCopy()).Contains(part.keys.start)) {
-    return CheckLost(look, closure.elsewhere, "it may have moved on from the copies that answer",
-                     "go back to those");
-  }
-  return CheckLost(
-      look, Unheard(closure),
-      fmt::format("only a copy from before a split or a join answers, on {}", part.latest->node),
-      "go back to that copy");
+  return absl::OkStatus();
 }
 
 // Only copies of one range repair each other. So a damaged one that has peers keeps its range's id,
@@ -224,7 +161,7 @@ absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64
 
 absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Closure& closure,
                                     const quorum::Part& part) {
-  WEIR_TRY(CheckSource(look, view, closure, part));
+  WEIR_TRY(CheckSource(look, part));
   const Epoch epoch = look.epoch;
   // `joined` ends the old ranges even if this take logs nothing.
   wire::Take take{{Hash(part.keys.start, epoch) | 1, part.keys, {}, /*joined=*/epoch},
@@ -254,7 +191,6 @@ absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Clo
   for (const auto& [node, inventory] : look.survey.inventories) {
     if (inventory.reply) take.surveyed.push_back(node);
   }
-  take.end_below = EndOfRangeBelow(look, part.keys.start);
   WEIR_TRY(Place(look, view, closure.absent, BytesOf(part), take));
   return take;
 }
@@ -295,22 +231,6 @@ std::optional<Bounds> SealedAbove(const Look& look, const std::string& start) {
   return keys;
 }
 
-// The range that had the keys below may have joined these, and could come back and serve them too.
-// So those keys are reopened first, which ends it. Only a served range in between rules that out.
-absl::Status CheckKeysBelow(const Look& look, std::string start,
-                            const std::vector<Reopening>& earlier) {
-  while (!start.empty()) {
-    if (!earlier.empty() && earlier.back().bounds.end == start) return earlier.back().take.status();
-    if (std::ranges::count(look.gaps, start, &Bounds::end) > 0) break;
-    const auto below = std::ranges::find(look.cluster_view.ranges, start,
-                                         [](const RangeView& view) { return view.bounds().end; });
-    if (below == look.cluster_view.ranges.end() || below->HasQuorum()) return {};
-    start = below->bounds().start;
-  }
-  if (start.empty()) return {};
-  return UnknownKeys("below it", look.state, look.survey, look.local_dir);
-}
-
 // An owner or the map may know of a split that the latest copy has not applied. If nothing else is
 // left of the upper part, its keys are as closed as the range's own, and are reopened with those.
 Bounds ClosedKeys(const Look& look, const RangeView& view) {
@@ -329,22 +249,13 @@ Bounds ClosedKeys(const Look& look, const RangeView& view) {
   return keys;
 }
 
-// `below` is why the keys below those hold them up, if they do.
 void PlanParts(Look& look, const RangeView& view, const Bounds& keys, const Closure& closure,
-               absl::Status below, std::vector<Reopening>& reopenings) {
+               std::vector<Reopening>& reopenings) {
   Names given_up = closure.forgetful;
   std::ranges::copy(Unheard(closure), std::back_inserter(given_up));
   const std::vector<quorum::NodeCopy> copies = CopiesOf(keys, look.survey);
   for (const quorum::Part& part : quorum::DivideByLatestCopy(copies, keys)) {
     absl::StatusOr<wire::Take> take = PlanTake(look, view, closure, part);
-    if (take.ok() && !below.ok()) take = below;
-    below = take.status();
-    // Those that are reopened before it could join its keys too.
-    const auto reopened = std::find_if(reopenings.rbegin(), reopenings.rend(),
-                                       [](const Reopening& one) { return one.take.ok(); });
-    if (take.ok() && reopened != reopenings.rend()) {
-      take->end_below = std::max(take->end_below, reopened->bounds.end);
-    }
     Reopening& added = reopenings.emplace_back(
         Reopening{part.keys, given_up, std::move(take), SourceOf(view, part),
                   part.latest != nullptr ? part.latest->summary->damage : "", BytesOf(part)});
@@ -380,6 +291,70 @@ bool HasSettledEnd(const RangeView& view, const ClusterState& state, const Surve
 }
 
 }  // namespace
+
+Epoch HighestEpoch(const ClusterState& state, const Survey& survey,
+                   const ClusterView& cluster_view) {
+  Epoch highest = state.record ? state.record->lineage.latest().epoch : 0;
+  for (const auto& [id, route] : state.routes) highest = std::max(highest, route.epoch);
+  for (const RangeView& view : cluster_view.ranges) highest = std::max(highest, view.route.epoch);
+  for (const auto& [bounds, epoch] : state.recovery_orders.epochs())
+    highest = std::max(highest, epoch);
+  // The cluster view leaves out obsolete ranges, whose copies would make the recovery order expire.
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
+      highest = std::max({highest, copy.logged_epoch, copy.route.epoch});
+    }
+  }
+  return highest;
+}
+
+absl::Status CheckNoneIsMissing(const ClusterState& state, const Survey& survey,
+                                const ClusterView& cluster_view, const std::string& local_dir) {
+  const Names silent = SilentMemoryNodes(state, survey);
+  std::set<std::string> missing(silent.begin(), silent.end());
+  // etcd may not list these.
+  for (const RangeView& view : cluster_view.ranges) {
+    missing.insert(view.route.range.replicas.begin(), view.route.range.replicas.end());
+    if (const std::optional<Closure> closure = WhyClosed(view, state, survey))
+      missing.insert(closure->elsewhere.begin(), closure->elsewhere.end());
+  }
+  std::erase_if(missing, [&](const std::string& node) {
+    return state.IsLost(node) || survey.FindInventory(node) != nullptr;
+  });
+  if (missing.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "a memory node that takes no part could never join again with its data; bring back {}, or "
+      "to give up that data, first run `{}` for each",
+      fmt::join(missing, " and "), Command("node lost NAME", local_dir)));
+}
+
+absl::Status RefusalIn(const std::vector<Reopening>& reopenings) {
+  for (const Reopening& reopening : reopenings) {
+    if (reopening.take.ok()) continue;
+    const absl::Status& cause = reopening.take.status();
+    return {cause.code(), fmt::format("could not reopen the range {}: {}",
+                                      Describe(reopening.bounds), std::string(cause.message()))};
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckAllCanBeReopened(const ClusterState& state, const Survey& survey,
+                                   const ClusterView& cluster_view, const std::string& local_dir,
+                                   bool may_start_empty, bool may_take_disputed) {
+  WEIR_TRY(CheckNoneIsMissing(state, survey, cluster_view, local_dir));
+  const std::vector<Reopening> reopenings =
+      PlanReopenings(state, survey, cluster_view, local_dir, may_start_empty, may_take_disputed);
+  WEIR_TRY(RefusalIn(reopenings));
+  for (const Bounds& gap : Gaps(cluster_view)) {
+    const auto has_gap = [&](const Reopening& one) { return one.bounds.Intersect(gap) == gap; };
+    if (std::ranges::any_of(reopenings, has_gap)) continue;
+    if (!may_start_empty) return UnconfirmedGap(gap, survey, local_dir);
+    WEIR_TRY(
+        RefusalIn(PlanRefounding(gap, state, survey, cluster_view, local_dir, may_take_disputed)));
+  }
+  return absl::OkStatus();
+}
 
 bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys) {
   const auto overlaps = [&](const Bounds& held) {
@@ -454,8 +429,7 @@ std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& s
   for (const RangeView& view : cluster_view.ranges) {
     const std::optional<Closure> closure = WhyClosed(view, state, survey);
     if (!closure) continue;
-    PlanParts(look, view, ClosedKeys(look, view), *closure,
-              CheckKeysBelow(look, view.bounds().start, reopenings), reopenings);
+    PlanParts(look, view, ClosedKeys(look, view), *closure, reopenings);
   }
   return reopenings;
 }
@@ -514,7 +488,7 @@ std::vector<Reopening> PlanRefounding(const Bounds& gap, const ClusterState& sta
                                       const std::string& local_dir, bool may_take_disputed) {
   std::vector<Reopening> reopenings;
   Look look{state, survey, cluster_view, local_dir, /*may_start_empty=*/true, may_take_disputed};
-  PlanParts(look, {.route = {{.bounds = gap}}}, gap, {}, {}, reopenings);
+  PlanParts(look, {.route = {{.bounds = gap}}}, gap, {}, reopenings);
   return reopenings;
 }
 

@@ -34,8 +34,24 @@ struct Reopening {
   std::string disputed;  // Describes the source's disputed keys among these; empty if it has none.
 };
 
-// For the closed keys, in the order in which to carry them out. One above a gap waits until that is
-// filled. `local_dir` is for the commands that errors name.
+// A recovery leaps above this, and so above any range that may have had the same keys.
+Epoch HighestEpoch(const ClusterState& state, const Survey& survey,
+                   const ClusterView& cluster_view);
+
+// Fails unless every memory node that etcd or a range names answers, or is declared lost.
+absl::Status CheckNoneIsMissing(const ClusterState& state, const Survey& survey,
+                                const ClusterView& cluster_view, const std::string& local_dir);
+
+// Of the first that has no take.
+absl::Status RefusalIn(const std::vector<Reopening>& reopenings);
+
+// A recovery retires the nodes that take no part, so it must not begin while any closed keys or any
+// gap could still need one of them.
+absl::Status CheckAllCanBeReopened(const ClusterState& state, const Survey& survey,
+                                   const ClusterView& cluster_view, const std::string& local_dir,
+                                   bool may_start_empty = true, bool may_take_disputed = true);
+
+// For the closed keys. `local_dir` is for the commands that errors name.
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const ClusterView& cluster_view, const std::string& local_dir,
                                       bool may_start_empty = true, bool may_take_disputed = true);

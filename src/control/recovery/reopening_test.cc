@@ -17,6 +17,11 @@ struct ReopeningTest : testing::Test {
   wire::Take FirstTake() const {
     return PlanReopenings(state, survey, ClusterView::Draw(state, survey), "").at(0).take.value();
   }
+  std::string Refusal(bool may_start_empty = true) const {
+    return std::string(
+        CheckAllCanBeReopened(state, survey, ClusterView::Draw(state, survey), "", may_start_empty)
+            .message());
+  }
   ReopeningStage Stage(const wire::Take& take, const std::optional<LaneId>& asked = std::nullopt) {
     cluster_view = ClusterView::Draw(state, survey);
     return StageOf(take, asked, survey, cluster_view);
@@ -211,28 +216,33 @@ TEST_F(ReopeningTest, ARangeCountsAsReopenedOnlyOnceItIsServedInTheNewEpoch) {
   EXPECT_TRUE(Stage(take, lane_id).outdated);
 }
 
-TEST_F(ReopeningTest, ARangeWaitsForAClosedOneBelowThatMayHaveJoinedIt) {
-  state.routes[1].range.bounds.start = "m";
-  state.routes[2] = {{2, {"", "m"}, {"m3", "m4", "m5"}}, 5};
-  const auto upper = [&] {
-    return PlanReopenings(state, survey, ClusterView::Draw(state, survey), "").at(1);
-  };
-  EXPECT_FALSE(upper().take.ok());
-  state.routes[2].range.replicas = state.routes[1].range.replicas;
-  EXPECT_TRUE(upper().take.ok());
+TEST_F(ReopeningTest, NoRangeIsReopenedWhileAnotherCannotBe) {
+  state.routes[1].range.bounds.end = "m";
+  state.routes[2] = {{2, {"m", ""}, state.routes[1].range.replicas}, 5};
+  survey.inventories["m0"].reply->replicas.push_back({state.routes[1], wire::Standing::kRestarted});
+  EXPECT_EQ(FirstTake().donor, "m0");
+  EXPECT_THAT(Refusal(/*may_start_empty=*/false), testing::HasSubstr("no copy of it answers"));
+  EXPECT_EQ(Refusal(), "");
 }
 
-TEST_F(ReopeningTest, RangesWaitForAGapBelowWhoseRangeMayHaveJoinedThem) {
-  state.routes[1].range.bounds = {"m", "t"};
-  state.routes[2] = {{2, {"t", ""}, state.routes[1].range.replicas}, 5};
-  const auto planned_count = [&] {
-    return std::ranges::count_if(
-        PlanReopenings(state, survey, ClusterView::Draw(state, survey), ""),
-        [](const Reopening& reopening) { return reopening.take.ok(); });
-  };
-  EXPECT_EQ(planned_count(), 0);
-  state.routes[1].range.bounds.start = "";
-  EXPECT_EQ(planned_count(), 2);
+// Nodes that etcd does not list may have those keys, and would be retired.
+TEST_F(ReopeningTest, NoRangeIsReopenedBesideAGapThatIsNotGivenUp) {
+  for (auto& [node, inventory] : survey.inventories) {
+    state.members[node] = {.name = node, .role = Role::kMemory};
+    inventory.reply->pool_bytes_max = kGiB;
+  }
+  state.routes[1].range.bounds.start = "m";
+  survey.inventories["m0"].reply->replicas.push_back({state.routes[1], wire::Standing::kRestarted});
+  EXPECT_THAT(Refusal(/*may_start_empty=*/false), testing::HasSubstr("--no-unlisted-nodes"));
+  EXPECT_EQ(Refusal(), "");
+}
+
+TEST_F(ReopeningTest, EverySilentMemoryNodeMustBeDeclaredLostWhetherEtcdOrARangeNamesIt) {
+  state.members["spare"] = {.name = "spare", .role = Role::kMemory};
+  survey.inventories.erase("m2");
+  EXPECT_THAT(Refusal(), testing::HasSubstr("bring back m2 and spare,"));
+  for (const char* node : {"m2", "spare"}) state.members[node].lost = true;
+  EXPECT_EQ(Refusal(), "");
 }
 
 TEST_F(ReopeningTest, ASourceThatIsFreedMeanwhileIsNotAwaited) {
@@ -271,7 +281,7 @@ TEST_F(LoneCopyTest, GivesTheKeysOfASplitThatItMissedOnceTheirNodesAreLost) {
   state.routes[1].range.bounds.end = "m";
   state.routes[2] = {{2, {"m", ""}, {"m0", "m1", "m2"}}, 6};
   EXPECT_EQ(Plan().at(0).take.value().range.bounds, (Bounds{"", "m"}));
-  EXPECT_THAT(Plan().at(1).take.status().message(), testing::HasSubstr("bring back m1 or m2"));
+  EXPECT_THAT(Refusal(), testing::HasSubstr("bring back m1 and m2"));
   DeclareLost({"m1", "m2"});
   EXPECT_EQ(Plan().at(1).take.value().ancestor, 1);
   EXPECT_EQ(Plan().at(1).source, Reopening::Source::kBeforeSplit);
@@ -288,22 +298,10 @@ TEST_F(LoneCopyTest, GivesTheKeysOfASplitWhoseUpperPartHasNoRoute) {
 TEST_F(LoneCopyTest, WaitsForTheNodeThatReplacedItAndNamesIt) {
   state.routes[1].range.replicas = {"m1", "m2", "m5"};
   DeclareLost({"m1", "m2"});
-  EXPECT_THAT(Plan().at(0).take.status().message(), testing::HasSubstr("bring back m5"));
+  EXPECT_THAT(Refusal(), testing::HasSubstr("bring back m5"));
   DeclareLost({"m5"});
   EXPECT_TRUE(Plan().at(0).take.ok());
   EXPECT_THAT(Plan().at(0).given_up, testing::Contains("m5"));
-}
-
-TEST_F(ReopeningTest, ARangeWaitsForAGapBeyondAnUnservedNeighbour) {
-  state.routes[1].range.bounds.start = "t";
-  const Route between = state.routes[2] = {{2, {"m", "t"}, {"m0", "m1", "m2"}}, 5};
-  for (auto& [node, inventory] : survey.inventories) {
-    inventory.reply->replicas.push_back({between, wire::Standing::kVoter});
-  }
-  const std::vector<Reopening> plan =
-      PlanReopenings(state, survey, ClusterView::Draw(state, survey), "");
-  ASSERT_EQ(plan.size(), 1);
-  EXPECT_FALSE(plan[0].take.ok());
 }
 
 }  // namespace

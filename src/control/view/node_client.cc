@@ -77,12 +77,7 @@ void NodeClient::TakeSurvey(const ClusterState& state, bool with_inventories,
       }
     } else if (with_inventories) {
       auto& answer = survey.inventories[name];
-      if (member.lost) continue;
-      if (member.address.empty()) {
-        answer.trouble = "it has not reached etcd since a recovery";
-      } else {
-        Ask<wire::Inventory>(EndpointOf(member), round, answer);
-      }
+      if (!member.lost) Ask<wire::Inventory>(EndpointOf(member), round, answer);
     }
   }
   for (LaneAnswer& lane : survey.lanes) {

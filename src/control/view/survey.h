@@ -34,8 +34,6 @@ struct Survey {
   // Ranges, with their epochs, whose owners have just heard from a quorum. See
   // NodeClient::ConfirmOwners.
   std::set<std::pair<RangeId, Epoch>> confirmed;
-  // By the requester's clock, since 1970. Only an operator's console sets it.
-  Duration wall_time{};
 
   // Null if the cluster has no such lane.
   const LaneAnswer* FindLane(const LaneId& lane_id) const {

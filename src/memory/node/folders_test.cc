@@ -403,6 +403,16 @@ TEST_F(MigrationTest, ContentsThatDoNotFitNeedTheOperatorsWord) {
   Adopt("data", "fast", {.checkpoints_reach = 1, .journal_may_lag = true});
 }
 
+TEST_F(FoldersTest, ALineageThatNamesSurvivorsTakesANewVersionAndLevel) {
+  Use("data", "");
+  const control::Lineage lineage{{{5, 1}, {6, 2}}, {6, 2}, {{"m", 0x0807060504030201}}};
+  ASSERT_TRUE(Adopted("data", "").value().SaveLineage(lineage).ok());
+  EXPECT_EQ(io::LoadSmallFile(**io::OpenPosixDisk(Path("data/files")), "node-lineage").value(),
+            "\2\2\5\1\6\2\6\2\1\1m\1\2\3\4\5\6\7\10");
+  EXPECT_EQ(Open("data", "").value().lineage(), lineage);
+  EXPECT_EQ(Open("data", "").value().level(), control::kSurvivorsLevel);
+}
+
 TEST_F(FoldersTest, TheLineageOutlastsDamageToOneCopyAndIsNotGuessed) {
   Use("data", "");
   const control::Lineage lineage = {{{5, 1}, {6, 2}}};

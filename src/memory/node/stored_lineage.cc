@@ -23,8 +23,8 @@ absl::StatusOr<control::Lineage> LoadLineage(io::Disk& disk, const std::string& 
   const std::string path = fmt::format("{}/{}", folder, kFiles[0]);
   if (absl::IsDataLoss(file.status())) {
     return absl::DataLossError(fmt::format(
-        "{} and its copy are damaged, so this node may hold a rival history. Put them back from "
-        "a node that took part in the same recoveries, or start it on empty folders",
+        "{} and its copy are damaged, so this node may hold a rival history. Start it on empty "
+        "folders. Or delete those two files: it then joins only if the latest recovery names it",
         path));
   }
   WEIR_TRY(file.status());

@@ -42,8 +42,6 @@ bool Due(Instant& next, Instant now, Duration spacing) {
 }  // namespace
 
 bool LeaseHolder::Link::OnFrame(std::string_view frame) {
-  // It was dialled before a recovery withdrew its address, and may offer a rival history's ranges.
-  if (lease_holder.directory_.AddressOf(node).empty()) return false;
   heard_at = lease_holder.loop_.now();
   return wire::DispatchLeaseMessage<wire::Echo, wire::Nudge, wire::Alarm, wire::Served,
                                     wire::Vacancy, wire::Renewed>(

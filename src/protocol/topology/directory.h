@@ -153,17 +153,6 @@ class Directory {
     return Copy(routes_.FindBelow(end));
   }
 
-  // The last of those keys that a recovery after that epoch has reopened, as far as one range has
-  // them.
-  std::optional<Bounds> FindLastReopened(const Bounds& keys, Epoch epoch) const {
-    const std::lock_guard lock(mutex_);
-    std::optional<Bounds> last;
-    routes_.Visit(keys, [&](const std::string& start, const Route& route) {
-      if (RecoveredBetween(epoch, route.range.joined)) last = {start, route.range.bounds.end};
-    });
-    return last;
-  }
-
  private:
   static std::optional<Route> Copy(const RouteMap::Entry& entry) {
     return entry ? std::optional(*entry) : std::nullopt;

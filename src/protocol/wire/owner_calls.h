@@ -424,8 +424,7 @@ struct Take {
   bool sole_copy = false;
   // With `accept_loss`: the memory nodes that answered when the order was planned.
   std::vector<std::string> surveyed;
-  // With `accept_loss`: what quorum::RangeBelow found then, or a range just reopened below, ends
-  // here.
+  // Only release 0.4 sets and reads this.
   std::string end_below;
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
               ancestor_joined, sole_copy, surveyed, end_below)

@@ -21,8 +21,6 @@ Peer::Peer(io::Loop& loop, lease::LeaseHolder& lease_holder, std::string name, u
       calls_(loop, {.service = io::Service::kReplica, .lane = lane, .node = name_}) {}
 
 void Peer::SetAddress(const std::string& address) {
-  // Nothing is to be heard from a node whose address is withdrawn, not even by an earlier dial.
-  if (address.empty() && !this->address().empty()) loop_.Defer([this] { calls_.Reset(); });
   calls_.set_address(address);
   if (verbs_ == nullptr || verbs_address_ == address) return;
   // Later, because the caller may be inside one of the queue pair's completions.

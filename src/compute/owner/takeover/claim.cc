@@ -96,26 +96,11 @@ void Claim::HearOfRival(Epoch epoch) {
 
 // The take-over is barred too, and leaves a mark on the copies that outlasts this node.
 void Claim::HeedRecovery() {
-  if (serving_ && (IsBarred() || HasReopenedKeys())) OnStuck(served_range_->log().epoch());
+  if (serving_ && IsBarred()) OnStuck(served_range_->log().epoch());
 }
 
 bool Claim::IsBarred() {
   return IsBarredBySuccessorRange(lane_.directory, served_range_->log().state());
-}
-
-bool Claim::HasReopenedKeys() {
-  return KeyToSplitOffReopened(lane_.directory, served_range_->log().state()).has_value();
-}
-
-// The parts get owners as any vacant range does, or are barred.
-bool Claim::SplitOffReopenedKeys() {
-  if (splitting_at_ && bounds().Contains(*splitting_at_)) return true;
-  splitting_at_ = KeyToSplitOffReopened(lane_.directory, served_range_->log().state());
-  if (!splitting_at_) return false;
-  spdlog::warn("range {:016x}: a recovery has reopened some of its keys, so it splits at {}", id(),
-               Printable(*splitting_at_));
-  served_range_->Split(*splitting_at_, /*reserved=*/false);
-  return true;
 }
 
 void Claim::HearOfEpoch(Epoch epoch) {
@@ -195,7 +180,7 @@ ServedRange* Claim::StartingForWrites() {
   const Replicator& log = served_range_->log();
   const bool keeps_its_keys = log.state().sealed == 0 && log.range().joined != log.epoch();
   const bool takes_writes = !log.serving() && keeps_its_keys && log.responsive();
-  return takes_writes && !HasReopenedKeys() ? &*served_range_ : nullptr;
+  return takes_writes ? &*served_range_ : nullptr;
 }
 
 void Claim::ResumeWritesIfStarting() {
@@ -253,7 +238,6 @@ void Claim::OnProgress() {
     if (log.range() != announced_) Announce();
   }
   if (!starts) return ResumeWritesIfStarting();
-  if (SplitOffReopenedKeys()) return;
   serving_ = true;
   takeovers.Add();
   takeover_lengths.Observe(lane_.loop.now() - *std::exchange(takeover_began_, std::nullopt));
@@ -299,7 +283,6 @@ void Claim::DropServedRange() {
   if (!served_range_) return;
   StopServing();
   joiner_.reset();
-  splitting_at_.reset();
   take_.range = served_range_->log().range();
   past_ = served_range_->uses().past();
   past_epoch_ = served_range_->log().epoch();

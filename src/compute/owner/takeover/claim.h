@@ -92,9 +92,6 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // Finds out whether the range is lost, if someone is said to serve it in a later epoch.
   void HearOfEpoch(Epoch epoch);
   bool IsBarred();
-  bool HasReopenedKeys();
-  // False once the range has none left.
-  bool SplitOffReopenedKeys();
   void TakeOver();
   // Has the node's lease cover the range, or with epoch 0, no longer.
   void Register(Epoch epoch);
@@ -125,7 +122,6 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   std::optional<Joiner> joiner_;  // Lasts as long as the served range.
   bool ordered_ = false;          // The served range is a recovery's.
   bool serving_ = false;
-  std::optional<std::string> splitting_at_;  // The served range's last split of reopened keys.
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;
   WaitQueue<Parked> parked_;

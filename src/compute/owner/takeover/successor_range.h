@@ -74,16 +74,4 @@ inline bool IsBarredBySuccessorRange(const Directory& directory, const log::Rang
          IsBarredBySuccessorRange(directory.Find(log.range.bounds.start), log);
 }
 
-// A recovery that knew nothing of this log may have reopened some of its keys, but not the first.
-// They are split off from the top down, so that each part is either wholly given up or not at all.
-inline std::optional<std::string> KeyToSplitOffReopened(const Directory& directory,
-                                                        const log::RangeState& log) {
-  const Bounds& bounds = log.range.bounds;
-  const std::optional<Bounds> reopened =
-      directory.FindLastReopened(bounds, std::max(log.range.joined, log.history.epoch()));
-  if (!reopened) return std::nullopt;
-  const std::string& key = reopened->EndsBefore(bounds.end) ? reopened->end : reopened->start;
-  return key > bounds.start ? std::optional(key) : std::nullopt;
-}
-
 }  // namespace weir::owner

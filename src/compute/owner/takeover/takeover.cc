@@ -124,16 +124,13 @@ void Takeover::CheckRecoveryOrder() {
     const bool is_later =
         copy.logged_epoch > planned_epoch_ || RecoveredBetween(planned_epoch_, copy.route.epoch);
     expired_ = expired_ || (is_later && !logged.bounds.Intersect(keys).empty());
-    range_below_.Hear(node, copy);
     if (copy.route.range.id != take_.range.id && !quorum::KeysOf(copy).Intersect(keys).empty()) {
       old_copies_.emplace_back(node, copy);
     }
   };
   search_.emplace(lane_, Bounds(), Names(), visit, [this](const std::set<std::string>& missing) {
     const auto fell_silent = [&](const std::string& node) { return missing.contains(node); };
-    const bool may_hide_copy =
-        !missing.empty() &&
-        (std::ranges::any_of(take_.surveyed, fell_silent) || range_below_.end() < take_.end_below);
+    const bool may_hide_copy = std::ranges::any_of(take_.surveyed, fell_silent);
     if (expired_ || HasLaterSource() || may_hide_copy) return Expire();
     RetireOldCopies();
     Attempt();

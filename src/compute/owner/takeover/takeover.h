@@ -11,7 +11,6 @@
 #include "compute/owner/takeover/last_owner.h"
 #include "compute/owner/takeover/search.h"
 #include "protocol/log/range_state.h"
-#include "protocol/quorum/range_below.h"
 #include "protocol/quorum/verdict.h"
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/replica_calls.h"
@@ -127,7 +126,6 @@ class Takeover {
   bool founded_ = false;
   // For a recovery order: the other ranges' copies of its keys, with their nodes.
   std::vector<std::pair<std::string, wire::ReplicaSummary>> old_copies_;
-  quorum::RangeBelow range_below_{take_.range.bounds.start};
 
   Epoch epoch_ = 0;
   quorum::Evidence evidence_;

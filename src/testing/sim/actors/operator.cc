@@ -96,23 +96,20 @@ bool Operator::Split(const std::string& key) {
   return false;
 }
 
-void Operator::VoidTokens() {
-  const std::set<std::string> nodes = control::SilentNodesToGiveUp(state_, survey_, cluster_view_);
+// Their folders would be refused, so whoever starts them again has emptied those.
+void Operator::RetireSilentNodes() {
   for (const auto& node : cluster_.memories) {
-    if (nodes.contains(node->name())) node->set_mark({node->mark().journal_durable_end});
+    if (survey_.Answers(node->name())) continue;
+    WEIR_CHECK(node->process() == nullptr);
+    node->ReplaceDisks(node->EmptyDisks());
   }
 }
 
 absl::Status Operator::AcceptLoss(OnLoss on_loss) {
   Look();
-  VoidTokens();
-  const std::vector<control::Reopening> reopenings =
-      control::PlanReopenings(state_, survey_, cluster_view_, /*local_dir=*/"");
-  absl::Status refusal = CarryOut(reopenings, on_loss);
-  if (!refusal.ok() && !absl::IsFailedPrecondition(refusal) &&
-      !absl::IsResourceExhausted(refusal)) {
-    return refusal;
-  }
+  WEIR_TRY(control::CheckAllCanBeReopened(state_, survey_, cluster_view_, /*local_dir=*/""));
+  WEIR_TRY(
+      CarryOut(control::PlanReopenings(state_, survey_, cluster_view_, /*local_dir=*/""), on_loss));
 
   Look();
   const auto find_gaps = [this] { return control::AbandonedGaps(state_, survey_, cluster_view_); };
@@ -124,23 +121,22 @@ absl::Status Operator::AcceptLoss(OnLoss on_loss) {
     WEIR_TRY(CarryOut(
         control::PlanRefounding(gap, state_, survey_, cluster_view_, /*local_dir=*/""), on_loss));
   }
-  return refusal;
+  return absl::OkStatus();
 }
 
 absl::Status Operator::CarryOut(const std::vector<control::Reopening>& reopenings, OnLoss on_loss) {
-  absl::Status refusal;
+  if (reopenings.empty()) return absl::OkStatus();
+  WEIR_TRY(control::RefusalIn(reopenings));
+  WEIR_TRY(control::CheckNoneIsMissing(state_, survey_, cluster_view_, /*local_dir=*/""));
+  RetireSilentNodes();
   for (const control::Reopening& reopening : reopenings) {
-    refusal.Update(reopening.take.status());
-    if (!reopening.take.ok()) continue;
     const wire::Take& take = *reopening.take;
     world().Note("accepts the loss in range {:016x} {}, from {:016x} on {}", take.range.id,
                  control::Describe(take.range.bounds), RangeId{take.ancestor}, take.donor);
     on_loss(take.range, take.epoch, reopening.sealed_above);
   }
-  for (const control::Reopening& reopening : reopenings) {
-    if (reopening.take.ok()) WEIR_TRY(Reopen(*reopening.take));
-  }
-  return refusal;
+  for (const control::Reopening& reopening : reopenings) WEIR_TRY(Reopen(*reopening.take));
+  return absl::OkStatus();
 }
 
 absl::Status Operator::Reopen(const wire::Take& take) {

@@ -36,7 +36,7 @@ class Operator final : public Node {
   absl::Status AcceptLoss(OnLoss on_loss);
 
  private:
-  void VoidTokens();
+  void RetireSilentNodes();
   absl::Status CarryOut(const std::vector<control::Reopening>& reopenings, OnLoss on_loss);
   absl::Status Reopen(const wire::Take& take);
   void Await(const bool& done);

@@ -227,69 +227,6 @@ TEST_F(Scenario, ALateOrderFoundsNothingInsideAJoinedRangeWhoseCopiesAreSilent) 
   EXPECT_EQ(scene.Get("x"), "new");
 }
 
-const Names kTwiceSilent = {"memory-4", "memory-5", "memory-8"};
-
-// The range from "m" is on nodes 3 to 5. The order is planned while those three nodes are away.
-wire::Take PlanWithoutThreeNodes(Scene& scene, Route& upper) {
-  upper = scene.Call(wire::Split{"m"}).value();
-  scene.MoveToSecondSet(upper.range.id);
-  upper.range.replicas = kSecondSet;
-  scene.Put("x", "old");
-  scene.Pass(1s);
-  for (const size_t index : {4, 5, 8}) scene.StopCleanly(index);
-  wire::Take take = Plan(scene, 9, {RouteOf(scene, "a"), upper}).at(0);
-  take.range.replicas = {"memory-3", "memory-6", "memory-7"};
-  for (const size_t index : {4, 5, 8}) scene.memory(index).Start();
-  return take;
-}
-
-// Node 3 is down. The range that has "x" moves to the three nodes, which are away again when the
-// order reaches a lane that knows no route.
-void DeliverWhileTheyAreAwayAgain(Scene& scene, const wire::Take& take, bool frees_old_copies) {
-  const Descriptor range = RouteOf(scene, "x").range;
-  ASSERT_TRUE(scene.Call(wire::Reconfigure{range.id, range.replicas, kTwiceSilent}));
-  scene.Pass(3s);
-  for (const std::string& node : frees_old_copies ? kFirstSet : Names()) {
-    ASSERT_TRUE(scene.Call(wire::Evict{range.id, node}));
-  }
-  scene.Pass(1s);
-  scene.Put("x", "new");
-  const Route moved = RouteOf(scene, "x");
-  scene.compute().Kill();
-  for (const size_t index : {4, 5, 8}) scene.StopCleanly(index);
-  scene.memory(3).Start();
-  scene.RestartComputeAndClient();
-  EXPECT_FALSE(scene.Call(take));
-  EXPECT_NE(scene.Get("x"), "old");
-  for (const size_t index : {4, 5, 8}) scene.memory(index).Start();
-  ASSERT_TRUE(scene.Take(moved));
-  scene.Pass(3s);
-  EXPECT_EQ(scene.Get("x"), "new");
-}
-
-TEST_F(Scenario, ALateOrderFoundsNothingInsideAJoinedRangeOnNodesThatAreSilentTwice) {
-  Scene scene(9);
-  Route upper;
-  const wire::Take take = PlanWithoutThreeNodes(scene, upper);
-  scene.Pass(3s);
-  StopNodeThreeAndJoin(scene, upper);
-  scene.Pass(1s);
-  DeliverWhileTheyAreAwayAgain(scene, take, /*frees_old_copies=*/true);
-}
-
-TEST_F(Scenario, ALateOrderFoundsNothingAfterALaterRecoveryOnNodesThatAreSilentTwice) {
-  Scene scene(9);
-  Route upper;
-  const wire::Take take = PlanWithoutThreeNodes(scene, upper);
-  wire::Take later = take;
-  later.epoch += kEpochLeap;
-  later.range = {9, take.range.bounds, kTwiceSilent, later.epoch};
-  later.donor = "memory-4";
-  ASSERT_TRUE(scene.Call(later));
-  scene.StopCleanly(3);
-  DeliverWhileTheyAreAwayAgain(scene, take, /*frees_old_copies=*/false);
-}
-
 // The sealed range was joined, and its keys were split off again to nodes that are lost. No route
 // tells of that, and only the sealed copies are left.
 TEST_F(Scenario, ARecoveryReopensSealedKeysThatCannotBeJoinedAgain) {

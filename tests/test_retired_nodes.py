@@ -1,0 +1,106 @@
+"""A node that took no part in a recovery never joins that cluster again with its data."""
+
+import shutil
+import signal
+
+import pytest
+
+from admin import call_etcd, everything
+from closures import trust_disks
+from interrupted_recovery import (FIRST_SET, SECOND_SET, expect_retired, give_up,
+                                  lose_the_first_set, start_empty)
+from released_folders import post, unpack
+from test_etcd import replace_etcd
+from test_recovery import ROWS, start_with_a_spare
+from test_rival_histories import init_from, reopen
+from test_upgrade import RELEASED, start
+from waiting import wait_until
+
+
+def test_a_recovery_waits_for_the_word_on_a_silent_node_that_no_closed_range_needs(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-4", signal.SIGTERM)
+    give_up(cluster, FIRST_SET[:2])
+    refusal = cluster.run("recover", "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "bring back memory-4," in refusal.stderr
+    assert "Reopen" not in refusal.stdout + refusal.stderr
+    # A refusal retires nobody.
+    cluster.up()
+    assert everything(cluster.patient()) == ROWS
+
+
+def test_they_are_refused_while_all_that_took_part_are_away(new_cluster):
+    cluster = new_cluster
+    lose_the_first_set(cluster)
+    reopen(cluster)
+    cluster.patient().set("z", "new")
+    for name in ("compute-0", *SECOND_SET):
+        cluster.kill(name, signal.SIGTERM)
+    for folder in ("ranges", "members", "journals"):
+        call_etcd(cluster, "deleterange", folder)
+    for name in FIRST_SET:
+        expect_retired(cluster, name)
+    assert not cluster.status()["nodes"]
+
+    # Nodes that join on empty folders are named by no recovery, and must still be able to restart.
+    for name in FIRST_SET:
+        start_empty(cluster, name)
+        cluster.kill(name)
+    for name in (*FIRST_SET, *SECOND_SET, "compute-0"):
+        cluster.start(name)
+    trust_disks(cluster)
+    assert cluster.patient().get("z") == b"new"
+
+
+@pytest.mark.parametrize("first", [FIRST_SET, SECOND_SET], ids=["retired", "survivors"])
+def test_an_etcd_from_before_the_recovery_keeps_them_only_until_a_survivor_starts(new_cluster,
+                                                                                  tmp_path, first):
+    cluster = new_cluster
+    lose_the_first_set(cluster)
+    cluster.kill("etcd-0")
+    shutil.copytree(cluster.node("etcd-0")["data_dir"], tmp_path / "backup")
+    cluster.start("etcd-0")
+    reopen(cluster)
+    cluster.patient().set("z", "new")
+    cluster.down()
+    replace_etcd(cluster, tmp_path / "backup")
+    for name in ("etcd-0", *first):
+        cluster.start(name)
+    for name in SECOND_SET:
+        cluster.start(name)
+    wait_until(lambda: not any(map(cluster.running, FIRST_SET)))
+    for name in FIRST_SET:
+        expect_retired(cluster, name)
+    cluster.start("compute-0")
+    trust_disks(cluster)
+    assert cluster.patient().get("z") == b"new"
+
+
+def test_their_keys_can_be_dumped_beside_an_etcd_of_their_own(new_cluster):
+    cluster = new_cluster
+    lose_the_first_set(cluster)
+    reopen(cluster)
+    cluster.down()
+    init_from(cluster, FIRST_SET[0])
+    for name in (*FIRST_SET, "compute-0"):
+        cluster.start(name)
+    trust_disks(cluster)
+    assert cluster.patient().get("z") == b"old"
+
+
+def test_the_end_of_an_upgrade_retires_the_nodes_that_are_declared_lost(new_cluster):
+    cluster = new_cluster
+    unpack(RELEASED / "0.4.1/disk-stopped.tar.xz", cluster)
+    start(cluster)
+    cluster.run("local", "add", "memory")
+    give_up(cluster, ("memory-0",))
+    cluster.run("upgrade", "finish")
+    expect_retired(cluster, "memory-0")
+    record = post(cluster, "range", key="/weir/cluster")["kvs"]
+    assert "already" in cluster.run("upgrade", "finish").stdout
+    assert post(cluster, "range", key="/weir/cluster")["kvs"] == record
+    cluster.kill("memory-3")
+    cluster.start("memory-3")
+    cluster.wait_healthy()
