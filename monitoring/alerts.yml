@@ -153,6 +153,14 @@ groups:
           summary: "{{ $labels.instance }} has refused a changed file with credentials, and runs on the old one."
           action: Mend the file that its log names, and do not restart it before.
 
+      - alert: WeirClockGap
+        expr: weir_replica_clock_gap_seconds > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The time by which keys expire is {{ $value }} s off the clock of {{ $labels.instance }}."
+          action: Set any wrong clock right. If all are right, as after a long stop, run weir clock accept.
+
       - alert: WeirBackupBehind
         # A backup that has stopped shows as WeirNodeDown. A lag below 0 means a wrong clock.
         expr: abs(weir_backup_lag_seconds) > 10

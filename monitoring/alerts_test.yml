@@ -273,6 +273,19 @@ tests:
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
 
+  - name: WeirClockGap
+    interval: 15s
+    input_series:
+      - series: weir_replica_clock_gap_seconds{instance="bad"}
+        values: 3600-15x9
+      - series: weir_replica_clock_gap_seconds{instance="ok"}
+        values: 0x5 30 15 0 0
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
   - name: WeirBackupBehind
     interval: 15s
     input_series:

@@ -3,7 +3,6 @@
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import pytest
 import redis
@@ -52,7 +51,6 @@ def test_every_kind_of_change_comes_in_order_on_any_node(shared_cluster):
     expected = [[b"set", b"k1", b"\r\n\0", None, 1],
                 [b"set", b"k{g}a", b"", None, 0], [b"set", b"k{g}b", b"2", None, 1],
                 [b"set", b"k{g}b", b"3", None, 1], [b"del", b"k1", None, None, 1],
-                [b"expire", b"k", b"l", mock.ANY, 1],  # Comes with a range's first deadline.
                 [b"set", b"k2", b"v", FAR_MS, 1], [b"delrange", b"k", b"k3", None, 1]]
     for limit in (1, 2, 1000):
         cursor, changes = catch_up(other, first, limit)

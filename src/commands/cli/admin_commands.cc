@@ -5,6 +5,7 @@
 #include "commands/cli/flags.h"
 #include "commands/cli/status_command.h"
 #include "common/base/check.h"
+#include "control/admin/accept_clocks.h"
 #include "control/admin/admin.h"
 #include "control/admin/drain.h"
 #include "control/admin/finish_upgrade.h"
@@ -86,6 +87,12 @@ absl::Status Undrain(const control::Access& access, const AdminFlags& flags) {
   return control::Undrain(access, flags.node, Tell);
 }
 
+absl::Status AcceptClocks(const control::Access& access, const AdminFlags& /*flags*/) {
+  const absl::StatusOr<bool> moved = control::AcceptClocks(access, Tell);
+  if (moved.ok() && !*moved) Tell("the cluster's time agrees with the clocks already");
+  return moved.status();
+}
+
 absl::Status FinishUpgrade(const control::Access& access, const AdminFlags& /*flags*/) {
   return control::FinishUpgrade(access, Tell);
 }
@@ -132,6 +139,12 @@ void AddAdminCommands(CLI::App& app) {
              DeclareLost)}) {
     command->add_option("NAME", flags->node, "The node's name")->required();
   }
+
+  CLI::App& clock =
+      *app.add_subcommand("clock", "Act on the time by which keys expire")->require_subcommand(1);
+  add(clock, "accept",
+      "Vouch for the memory nodes' clocks, and expire all keys that they have passed",
+      AcceptClocks);
 
   CLI::App& upgrade =
       *app.add_subcommand("upgrade", "End a rolling upgrade")->require_subcommand(1);

@@ -14,6 +14,7 @@
 #include "common/base/clock.h"
 #include "common/base/keys.h"
 #include "common/base/units.h"
+#include "control/admin/accept_clocks.h"
 #include "control/etcd/registry.h"
 #include "control/membership/init.h"
 #include "control/status/status.h"
@@ -187,6 +188,14 @@ absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
   return absl::OkStatus();
 }
 
+// A local cluster is often stopped overnight, and its nodes have this command's clock.
+absl::Status AcceptClocks(const Layout& layout) {
+  const auto access = OwnAccessTo(layout);
+  WEIR_TRY(access.status());
+  return control::AcceptClocks(*access, [](const std::string& line) { spdlog::info("{}", line); })
+      .status();
+}
+
 absl::Status BringUp(Layout& layout, Duration timeout) {
   Launch launch(layout, timeout);
   absl::Status outcome = StartStopped(layout, launch, timeout);
@@ -288,6 +297,8 @@ absl::StatusOr<std::string> Up(const Request& request, const Settings& given) {
     WEIR_TRY(layout.status());
     WEIR_TRY(CheckAgainst(*layout, given));
     WEIR_TRY(BringUp(*layout, request.timeout));
+    if (const absl::Status accepted = AcceptClocks(*layout); !accepted.ok())
+      spdlog::warn("`weir clock accept` has failed: {}", Text(accepted));
   }
   return Welcome(*layout);
 }

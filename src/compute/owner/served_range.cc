@@ -326,7 +326,6 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Evict& request) {
 void ServedRange::OnProgress() {
   holds_.OnProgress();
   writes_.OnProgress();
-  time_keeper_.OnProgress();
   reconfigurer_.Step();
   uses_.OnCommit(log_.commit());
 }

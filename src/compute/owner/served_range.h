@@ -2,7 +2,6 @@
 
 #include "compute/owner/expiry/prepare_purge.h"
 #include "compute/owner/expiry/range_time.h"
-#include "compute/owner/expiry/time_keeper.h"
 #include "compute/owner/feed/range_feed.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
@@ -69,7 +68,6 @@ class ServedRange {
 
   KeyUses::Range& uses() { return uses_; }
   RangeTime& time() { return time_; }
-  TimeKeeper& time_keeper() { return time_keeper_; }
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
   RangeFeed& feed() { return feed_; }
@@ -94,7 +92,6 @@ class ServedRange {
   KeyUses::Range uses_;
   Replicator log_;
   RangeTime time_;
-  TimeKeeper time_keeper_{lane_, log_, time_};
   Writes writes_;
   Holds holds_;
   Pins pins_;

@@ -729,12 +729,6 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return lower == nullptr ? nullptr : &lower->log();
   }
 
-  void KeepTimeBelow(std::string_view key, UnixMs reached, Replicator::Waiter waiter) override {
-    ServedRange* lower = FindServed({key, /*below=*/true});
-    if (lower == nullptr) return waiter(false);
-    lower->time_keeper().PrepareForJoin(reached, std::move(waiter));
-  }
-
   const JoinPayload* JoinPayloadFor(const log::RangeState& lower) override {
     for (const RangeId id : sealed_) {
       if (const JoinPayload* join_payload = claims_.at(id).JoinPayloadFor(lower))

@@ -7,6 +7,7 @@
 #include "client/reads/snapshot_id.h"
 #include "common/base/lists.h"
 #include "control/recovery/reopening.h"
+#include "control/status/clock_problems.h"
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
@@ -49,6 +50,7 @@ class Doctor {
     std::vector<Problem>& problems = status_.problems;
     if (!lockout_) ExplainDownZones(cluster_view);
     List(weaknesses_, problems.end());
+    problems.insert(problems.end(), clock_problems_.begin(), clock_problems_.end());
     List(risks_, problems.end());
     List(shortages_, problems.begin());
     List(outages_, problems.begin());
@@ -279,12 +281,11 @@ class Doctor {
             "check the memory nodes' clocks; if they are right, it ends once they have caught up"}]
               .push_back(view.bounds());
     }
-    if (view.served->time_lag_ms > kErrorMsMax) {
-      risks_[{"the replicas' clocks have leapt ahead, disagree or lack a witness, so keys expire "
-              "late and a time to live may be refused",
-              "bring back any memory node that is away, and set all nodes' clocks right; if this "
-              "lasts, restart the memory nodes one by one"}]
-          .push_back(view.bounds());
+    if (view.served->time_lag_ms > kErrorMsMax && clock_problems_.empty()) {
+      risks_
+          [{"the replicas' clocks disagree, so keys expire late and a time to live may be refused",
+            "bring back any memory node that is away, and set all nodes' clocks right"}]
+              .push_back(view.bounds());
     }
   }
 
@@ -534,6 +535,7 @@ class Doctor {
   const ClusterState& state_;
   const Survey& survey_;
   const std::string& local_dir_;
+  const std::vector<Problem> clock_problems_ = ClockProblems(survey_, local_dir_);
   const std::optional<Lockout> lockout_ = FindLockout(state_, survey_);
   Placement placement_{state_, survey_};
   const ZoneCheck zone_check_{state_, placement_};

@@ -82,8 +82,22 @@ TEST_F(StatusTest, NamesRangesWhoseTimeIsAheadOrHeldBack) {
   const ClusterStatus status = Diagnose(state, survey, "/d");
   EXPECT_EQ(status.problems.size(), 2);
   EXPECT_THAT(FormatJson(status), HasSubstr("is ahead of the clocks"));
-  EXPECT_THAT(FormatJson(status), HasSubstr("clocks have leapt ahead"));
+  EXPECT_THAT(FormatJson(status), HasSubstr("clocks disagree"));
   EXPECT_TRUE(status.complete());  // Nodes may still be restarted.
+}
+
+TEST_F(StatusTest, NamesTheCommandOnlyIfMostClocksDifferFromTheClustersTime) {
+  Survey survey = TakeSurvey();
+  size_t count = 0;
+  for (auto& [node, inventory] : survey.inventories) {
+    inventory.reply->clock_gap.value.lag_ms = 3'600'000;
+    const ClusterStatus status = Diagnose(state, survey, "/d");
+    ASSERT_EQ(status.problems.size(), 1);
+    const bool are_most = 2 * ++count > survey.inventories.size();
+    EXPECT_THAT(status.problems[0].cause, HasSubstr(are_most ? "time lags" : node));
+    EXPECT_THAT(status.problems[0].remedy, HasSubstr(are_most ? "weir clock accept" : "set it"));
+    EXPECT_TRUE(status.complete());
+  }
 }
 
 TEST_F(StatusTest, GivesUpNothingForNodesThatOnlyTheRequesterCannotTalkTo) {

@@ -161,6 +161,12 @@ std::string EtcdRecorder::AddressOf(const std::string& node_name) {
   return directory_.AddressOf(node_name);
 }
 
+std::map<std::string, std::string> EtcdRecorder::MemoryNodes() {
+  const std::lock_guard lock(memory_nodes_mutex_);
+  if (Now() >= memory_nodes_fresh_until_) addresses_wanted_ = true;
+  return memory_nodes_;
+}
+
 void EtcdRecorder::Run() {
   // At once too, as etcd may be away by the time that they are needed.
   ReadAddresses();
@@ -252,6 +258,13 @@ void EtcdRecorder::ReadAddresses() {
   const auto state = control::ReadState(etcd_, control::MemberKey(""));
   if (!state.ok()) return;
   for (const auto& [name, member] : state->members) directory_.SetAddress(name, member.address);
+  const std::lock_guard nodes_lock(memory_nodes_mutex_);
+  memory_nodes_.clear();
+  for (const auto& [name, member] : state->members) {
+    if (member.role == control::Role::kMemory && !member.lost) memory_nodes_[name] = member.address;
+  }
+  // So a node reads ten members a second at most, in a cluster of any size.
+  memory_nodes_fresh_until_ = Now() + state->members.size() * 100ms;
 }
 
 }  // namespace weir::node

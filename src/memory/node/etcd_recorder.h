@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -80,6 +81,8 @@ class EtcdRecorder {
 
   // Thread-safe. It may be empty or outdated, but is then right a moment later.
   std::string AddressOf(const std::string& node_name);
+  // The same for all memory nodes that are not lost. The more there are, the longer that moment.
+  std::map<std::string, std::string> MemoryNodes();
 
  private:
   void Run();
@@ -129,6 +132,9 @@ class EtcdRecorder {
 
   Directory directory_;
   std::atomic<bool> addresses_wanted_ = false;
+  std::mutex memory_nodes_mutex_;
+  std::map<std::string, std::string> memory_nodes_;
+  Instant memory_nodes_fresh_until_;
   Latch stop_;
   std::thread thread_;
   io::ThreadPool marker_{"marks", 1};  // Unlike the other thread, it never waits for the disk.

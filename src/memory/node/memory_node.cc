@@ -198,6 +198,7 @@ class MemoryNode final : public Node {
         .raise_level = [this](uint32_t level) { return folders_.RaiseLevel(level); },
         .name = options_.node.name,
         .address_of = [this](const std::string& name) { return recorder_->AddressOf(name); },
+        .memory_nodes = [this] { return recorder_->MemoryNodes(); },
         .journal_files = journal_files_});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());

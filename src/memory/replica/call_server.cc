@@ -135,12 +135,10 @@ CallServer::CallServer(Node& node, io::Loop& loop)
         wire::Verify, wire::Lookup, wire::RaiseLevel>();
   Offer<wire::Purge, wire::CheckMarks, wire::TrustDisks>();
   OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison, wire::LeaveMark>();
-  server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
-    server_.Reply(to, steady_time_.Read());
-  });
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
   node.summons_relay.ServeOn(loop, server_);
+  node.steady_time.ServeOn(loop, server_);
   server_.ShedUnderOverload(loop);
 }
 

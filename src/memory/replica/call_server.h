@@ -12,7 +12,6 @@
 #include "memory/replica/reads/read_gate.h"
 #include "memory/replica/repair/catch_up.h"
 #include "memory/replica/repair/verifier.h"
-#include "memory/replica/steady_time.h"
 #include "memory/replica/writes/indexer.h"
 #include "protocol/wire/mark_calls.h"
 
@@ -108,7 +107,6 @@ class CallServer {
   Verifier verifier_{context_, server_};
   Purger purger_{node_, loop_};
   FeedServer feed_server_{context_, server_, gate_};
-  SteadyTime steady_time_{loop_};
   Indexer indexer_;
   io::ReadQueue reads_;
   LookupBatch lookups_;

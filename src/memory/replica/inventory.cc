@@ -100,6 +100,7 @@ wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request)
   // After the others, as one may come to rest meanwhile.
   for (const auto& [range, removal_mark] : node.RecentRemovalMarks())
     add_forgotten(range, removal_mark);
+  reply.clock_gap = {node.steady_time.Gap()};
   return reply;
 }
 

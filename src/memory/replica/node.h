@@ -10,6 +10,7 @@
 
 #include "common/io/disk/recycling_disk.h"
 #include "memory/journal/journal.h"
+#include "memory/replica/clock/steady_time.h"
 #include "memory/replica/feed/log_archive.h"
 #include "memory/replica/maintenance/import_watch.h"
 #include "memory/replica/repair/import_shelf.h"
@@ -97,6 +98,7 @@ class Node {
   std::function<void()> hurry_job_scheduler = [] {};
   ImportShelf import_shelf;
   SummonsRelay summons_relay;
+  SteadyTime steady_time;
   ReplicaSets replica_sets;
   std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.

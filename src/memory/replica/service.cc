@@ -5,6 +5,8 @@
 
 #include "common/base/check.h"
 #include "memory/replica/call_server.h"
+#include "memory/replica/clock/clock_keeper.h"
+#include "memory/replica/clock/saved_time.h"
 #include "memory/replica/inventory.h"
 #include "memory/replica/maintenance/job_scheduler.h"
 #include "memory/replica/restart/recovery.h"
@@ -20,7 +22,10 @@ class MemoryService final : public Service {
 
   absl::Status Start() {
     if (node_.options.ack_disk) node_.files_disk.SliceWrites();
+    const auto saved_time = LoadSteadyTime(node_.environment.files);
+    WEIR_TRY(saved_time.status());
     WEIR_TRY(Recover(node_));
+    clock_keeper_.emplace(node_, *node_.environment.call_loops.back(), *saved_time);
     for (io::Loop* loop : node_.environment.call_loops) call_servers_.emplace_back(node_, *loop);
     for (io::Loop* loop : node_.environment.verb_loops) {
       verb_servers_.push_back(pool::VerbServer::Create(
@@ -125,6 +130,7 @@ class MemoryService final : public Service {
   std::atomic<bool> stop_wants_room_ = false;
   std::optional<JobScheduler> job_scheduler_;
   std::optional<Gauges> gauges_;
+  std::optional<ClockKeeper> clock_keeper_;
   std::deque<CallServer> call_servers_;
   std::vector<std::unique_ptr<pool::VerbServer>> verb_servers_;
 };

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -96,6 +97,10 @@ struct Environment {
   std::string name;
   std::function<std::string(const std::string& name)> address_of = [](const std::string& other) {
     return other;
+  };
+  // The addresses of all memory nodes by their names, as last heard. It must not block.
+  std::function<std::map<std::string, std::string>()> memory_nodes = [] {
+    return std::map<std::string, std::string>();
   };
   // Makes and retires the journal's files. If that falls behind, a commit must make its own.
   io::Executor& journal_files = flushers;

@@ -43,6 +43,7 @@ enum class ReplicaCall : uint8_t {
   kRaiseLevel = 26,
   kAttend = 30,
   kSummon = 31,
+  kAcceptClock = 60,
   kTrustDisks = 50,
 };
 
@@ -104,6 +105,14 @@ struct Departure {
   WEIR_FIELDS(range, epoch, commit, replicas)
 };
 
+// By how much a node's steady time is behind its wall clock, or ahead of it. See ReadClock.
+struct ClockGap {
+  uint64_t lag_ms = 0;
+  uint64_t lead_ms = 0;
+  WEIR_FIELDS(lag_ms, lead_ms)
+  bool operator==(const ClockGap&) const = default;
+};
+
 // Every replica that holds something. The range map can be rebuilt from these.
 struct Inventory {
   static constexpr ReplicaCall kType = ReplicaCall::kInventory;
@@ -127,10 +136,11 @@ struct Inventory {
     uint32_t level = kFirstLevel;       // Of its folders.
     uint64_t outvoted_count = 0;        // Copies, since it started.
     std::vector<std::string> refused_files;  // See io::RefusedFile.
+    Since<14, ClockGap, IfUnknown::kOmit> clock_gap;
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
                 forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level,
-                outvoted_count, refused_files)
+                outvoted_count, refused_files, clock_gap)
   };
   static constexpr size_t kIntervalCountMax = 64;
 

@@ -224,19 +224,6 @@ struct Advance {
   WEIR_FIELDS(ticket, progress, held_by_all, end_quarantine, return_segments)
 };
 
-// For the owner's estimate of the time, by which keys expire.
-struct ReadClock {
-  static constexpr ReplicaCall kType = ReplicaCall::kReadClock;
-  struct Reply {
-    Fixed64 wall_time;    // In nanoseconds since 1970.
-    Fixed64 steady_time;  // The same, but it follows a leap of that clock only slowly.
-    // The steady time at the node's start, which it took from the wall clock on trust.
-    Since<12, uint64_t, IfUnknown::kOmit> start_time;
-    WEIR_FIELDS(wall_time, steady_time, start_time)
-  };
-  WEIR_FIELDS()
-};
-
 // How many clears the replica still keeps. One with long bounds counts as several.
 struct CountClears {
   static constexpr ReplicaCall kType = ReplicaCall::kCountClears;

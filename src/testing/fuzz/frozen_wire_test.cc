@@ -16,6 +16,7 @@
 #include "common/rpc/test_loop.h"
 #include "protocol/pool/queue_pair.h"
 #include "protocol/pool/verb_format.h"
+#include "protocol/wire/clock_calls.h"
 #include "protocol/wire/digest_calls.h"
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/inventory_calls.h"
@@ -51,8 +52,9 @@ Lines Messages() {
                      Unpin, Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict,
                      Confirm, HotKeys, Report>();
   schema.AddMessages<PreparePurge, Purge>();
-  schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, CountClears,
-                     Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile, FetchRows>();
+  schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, AcceptClock,
+                     CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,
+                     FetchRows>();
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
   schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks>();
   schema.Add(rpc::Code{});

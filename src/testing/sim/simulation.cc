@@ -418,7 +418,7 @@ class Simulation {
 
   void Serve() {
     world_.Note("the cluster has healed");
-    recorder_.DemandSuccess([this] {
+    recorder_.DemandSuccess(nemesis_.has_exile(), [this] {
       // These calls alone may outrun the flushes and merges of tiny memtables.
       return refused_ = PacedGrantCount() > paced_before_;
     });

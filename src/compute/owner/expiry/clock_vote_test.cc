@@ -13,7 +13,7 @@ Ends EndsOf(const ClockVote& vote) {
 }
 
 Ends EndsOf(std::initializer_list<ClockReading> readings) {
-  ClockVote vote(2, /*known=*/3s);
+  ClockVote vote(2);
   for (const ClockReading& reading : readings) vote.Add(reading, 1);
   return EndsOf(vote);
 }
@@ -23,30 +23,16 @@ TEST(ClockVote, ThreeClocksGiveTheirMedianAndTwoAllThatLiesBetween) {
   EXPECT_EQ(EndsOf({{9s, 9s}, {5s, 5s}}), Ends(5000, 9001));
 }
 
-TEST(ClockVote, ALeapCountsOnlyIfItLeadsToWhereAnotherClockWasAllAlong) {
+TEST(ClockVote, ALeapOfTwoWallClocksWidensTheSpanAndOneOfOneDoesNot) {
   EXPECT_EQ(EndsOf({{9s, 5s}, {9s, 5s}, {5s, 5s}}), Ends(5000, 9001));
   EXPECT_EQ(EndsOf({{1s, 5s}, {1s, 5s}, {5s, 5s}}), Ends(1000, 5001));
-  EXPECT_EQ(EndsOf({{5s, 1s}, {5s, 1s}, {5s, 5s}}), Ends(5000, 5001));
-}
-
-TEST(ClockVote, AReplicaWitnessesOnlyTheTimeSinceItsStart) {
-  EXPECT_EQ(EndsOf({{9s, 9s, 8s}, {9s, 9s, 8s}, {5s, 5s, 1s}}), Ends(5000, 9001));
-  EXPECT_EQ(EndsOf({{9s, 9s, 8s}, {9s, 9s, 8s}, {9s, 5s, 1s}}), Ends(5000, 9001));
-  EXPECT_EQ(EndsOf({{9s, 9s, 8s}, {9s, 9s, 2s}, {1s, 1s, 0s}}), Ends(9000, 9001));
-}
-
-TEST(ClockVote, OnlyAllMembersVouchForATimeInWhichNoneRan) {
-  EXPECT_EQ(EndsOf({{9s, 9s, 8s}, {9s, 9s, 8s}, {9s, 9s, 8s}}), Ends(9000, 9001));
-  ClockVote vote(2, /*known=*/3s);
-  vote.Add({9s, 9s, 8s}, 1);
-  vote.Add({9s, 9s, 8s}, 1);
-  vote.AddSilentMember();
-  EXPECT_EQ(EndsOf(vote), Ends(3000, 9001));
-  EXPECT_EQ(vote.Result().value().disputed, 0);
+  EXPECT_EQ(EndsOf({{9s, 5s}, {9s, 5s}, {9s, 5s}}), Ends(5000, 9001));
+  EXPECT_EQ(EndsOf({{9s, 6s}, {5s, 5s}, {5s, 5s}}), Ends(5000, 5001));
+  EXPECT_EQ(EndsOf({{1s, 4s}, {5s, 5s}, {5s, 5s}}), Ends(5000, 5001));
 }
 
 TEST(ClockVote, TheTwoThatChangePlacesInASwapAreNoQuorum) {
-  ClockVote vote(4, /*known=*/3s);
+  ClockVote vote(4);
   vote.Add({9s, 9s}, 1);
   vote.Add({9s, 9s}, 1);
   EXPECT_FALSE(vote.Result());

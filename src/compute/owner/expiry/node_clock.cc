@@ -1,6 +1,8 @@
 #include "compute/owner/expiry/node_clock.h"
 
-#include "protocol/wire/replica_calls.h"
+#include <algorithm>
+
+#include "protocol/wire/clock_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -14,7 +16,6 @@ constexpr Duration kAgeWanted = 1s;
 constexpr Duration kAgeMax = 30s;
 // A guess allows for a clock that is slow by one part in so many, which is more than a slew.
 constexpr int kDriftDivisor = 8;
-constexpr uint64_t kTimeMax = INT64_MAX / 2;
 
 }  // namespace
 
@@ -34,7 +35,7 @@ std::optional<ClockReading> NodeClock::Since(Moment moment) const {
 }
 
 bool NodeClock::responsive() const {
-  if (failed_at_ && loop_.now() - *failed_at_ < kFailureAgeMax) return false;
+  if (failed_at_ && !is_starting_ && loop_.now() - *failed_at_ < kFailureAgeMax) return false;
   return loop_.now() - asking_since_.value_or(loop_.now()) < kUnresponsiveAfter;
 }
 
@@ -43,11 +44,12 @@ void NodeClock::Ask() {
   const auto on_answer = [this, asked = all_.Now(),
                           own_wall_time = Duration(loop_.WallTime())](const auto& result) {
     asking_since_.reset();
-    const auto [wall, steady, start] = result.reply;
-    if (result.ok() && std::max({wall.value, steady.value, start.value}) <= kTimeMax) {
+    const wire::ReadClock::Reply& reply = result.reply;
+    is_starting_ = result.ok() && reply.starting.value;
+    if (result.ok() && reply.IsSane() && !is_starting_) {
       failed_at_.reset();
-      const ClockReading reading{Duration(wall.value), Duration(steady.value),
-                                 Duration(start.value)};
+      const ClockReading reading{Duration(reply.wall_time.value),
+                                 Duration(reply.steady_time.value)};
       answer_ = {reading, asked, own_wall_time};
       AskSince(wanted_);
     } else {
@@ -66,8 +68,10 @@ std::optional<ClockReading> NodeClock::Guess() {
   if (age > kAgeWanted && !asking_since_) AskSince(all_.Now());
   if (!answer_ || age > kAgeMax) return std::nullopt;
   const Duration passed = age + age / kDriftDivisor;
-  const auto [wall, steady, start] = answer_->reading;
-  return ClockReading{wall + passed, steady + passed, start};
+  const auto [wall, steady] = answer_->reading;
+  // A steady time that lags runs twice as fast.
+  return ClockReading{wall + passed,
+                      std::clamp(wall + passed, steady + passed, steady + 2 * passed)};
 }
 
 }  // namespace weir::owner

@@ -49,6 +49,7 @@ class NodeClock {
   std::optional<Answer> answer_;
   std::optional<Instant> asking_since_;
   std::optional<Instant> failed_at_;
+  bool is_starting_ = false;  // That was why, so it will soon answer.
   Moment wanted_;
   io::Deferred question_{loop_, [this] { Ask(); }};  // One does for all moments of a turn.
 };

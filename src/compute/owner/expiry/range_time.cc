@@ -15,8 +15,6 @@ constexpr Duration kStopPatience = 200ms;
 // A reader of many ranges logs their times itself. The timer would move them apart again before a
 // slow one has frozen them all.
 constexpr Duration kRestAfterReader = 2s;
-// If all replicas stop and one stays away, keys are late by this more than the stop has lasted.
-constexpr UnixMs kLoggedAgeMax = 10min / 1ms;
 
 Counter records("weir_owner_time_records_total",
                 "Records that moved a range's time on, so that keys expire");
@@ -43,20 +41,19 @@ UnixMs RangeTime::GuessLead() const {
   const UnixMs logged = log_.state().time;
   // This spares an idle range the questions.
   if (std::cmp_less_equal(logged, Duration(lane_.loop.WallTime()) / 1ms)) return 0;
-  const std::optional<TimeSpan> now = clocks_.Guess().Result();
+  const std::optional<TimeSpan> now = clocks_.Guess();
   return now ? logged - std::min(logged, now->latest) : 0;
 }
 
 UnixMs RangeTime::GuessLag() const {
   if (!has_deadlines()) return 0;
-  const ClockVote vote = clocks_.Guess();
-  const TimeSpan now = At(vote.Result().value_or(TimeSpan{}));
-  return std::max<UnixMs>(vote.HeldBack() / 1ms, std::min(now.disputed, now.latest - now.earliest));
+  const TimeSpan now = At(clocks_.Guess().value_or(TimeSpan{}));
+  return std::min(now.disputed, now.latest - now.earliest);
 }
 
 bool RangeTime::MayHavePassed(UnixMs deadline) {
   if (deadline == 0) return false;
-  const std::optional<TimeSpan> now = clocks_.Guess().Result();
+  const std::optional<TimeSpan> now = clocks_.Guess();
   return !now || deadline <= At(*now).latest;
 }
 
@@ -78,15 +75,6 @@ void RangeTime::LogUpToStop(UnixMs time) {
   records.Add();
   log_.Append(log::Kind::kTime, log::Time{time});
   logged_at_ = log_.appended();
-}
-
-bool RangeTime::LoggedTimeIsOld(TimeSpan now) const {
-  const UnixMs logged = log_.state().time;
-  return logged <= now.last_start || logged + kLoggedAgeMax < now.earliest;
-}
-
-void RangeTime::KeepKnown(TimeSpan now) {
-  if (LoggedTimeIsOld(now) && log_.state().sealed == 0) LogUpToStop(now.earliest);
 }
 
 void RangeTime::Pause(Replicator::Waiter waiter) {
@@ -147,13 +135,6 @@ void RangeTime::Approach(const wire::TimeStop& stop, Replicator::Waiter waiter) 
   WithClocks(std::move(waiter), [this, stop](TimeSpan now, Replicator::Waiter then) {
     TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
     if (entry == nullptr) return then(false);
-    // Ranges that lack a witness lag by as much more as their logged times were older. The other
-    // range's time serves this stop alone, so that steps do not add up.
-    if (now.earliest < stop.reached && stop.reached <= now.earliest + kLoggedAgeMax) {
-      const UnixMs credible = clocks_.Credible(now);
-      const auto waited = static_cast<UnixMs>((lane_.loop.now() - entry->began) / 1ms);
-      if (stop.reached <= credible) now.earliest = std::min(credible, stop.reached + waited);
-    }
     if (stop.reached > now.earliest + kSkewMax) {
       entry->excused = true;
       return CommitPastStops(log_.state().deadline_max, now, std::move(then));
@@ -190,15 +171,9 @@ void RangeTime::OnTimer() {
   const log::RangeState& state = log_.state();
   if (state.deadline_max == 0) return;
   period_ = log_.appended() == looked_at_ ? std::min(2 * period_, kPeriodMax) : kPeriodMin;
-  const bool needs_clocks = !timer_has_read_clocks_ || MayHavePassed(NextDeadline()) ||
-                            LoggedTimeIsOld(clocks_.Guess().Result().value_or(TimeSpan{}));
-  if (log_.serving() && log_.commit() >= logged_at_ && needs_clocks) {
+  if (log_.serving() && log_.commit() >= logged_at_ && MayHavePassed(NextDeadline())) {
     clocks_.Await(lane_.clocks.Now(), [this](std::optional<TimeSpan> now) {
-      if (now) {
-        timer_has_read_clocks_ = true;
-        Reach(log_.state().deadline_max, *now);
-        KeepKnown(*now);
-      }
+      if (now) Reach(log_.state().deadline_max, *now);
       looked_at_ = log_.appended();
     });
   }

@@ -11,8 +11,7 @@ namespace weir::owner {
 // deadline, so clocks choose only when such a record is written.
 //
 // One is written when an answer would otherwise show a key past its deadline, and now and then so
-// that replicas can free the space and later owners know the time. A range without deadlines gets
-// none, and reads no clock.
+// that replicas can free the space. A range without deadlines gets none, and reads no clock.
 class RangeTime {
  public:
   RangeTime(Lane& lane, Replicator& log);
@@ -41,8 +40,6 @@ class RangeTime {
   // Logs the time, up to the first stop, unless the log has reached that deadline already. False if
   // a stop keeps it short of both.
   bool Reach(UnixMs deadline, TimeSpan now);
-  // Logs the time if a later owner would need it to judge the clocks. See ClockVote.
-  void KeepKnown(TimeSpan now);
   // After which a stop may have ended. The waiter gets false if the range is lost.
   void Pause(Replicator::Waiter waiter);
   // Reads the clocks, reaches the deadline or their time, and waits for the commit. The waiter also
@@ -72,7 +69,6 @@ class RangeTime {
   UnixMs NextDeadline() const { return log_.state().deadlines.FirstAfter(log_.state().time); }
   // At the commit point, if keys should have expired by `due`.
   wire::ExpiryTimes TimesGiven(UnixMs due) const;
-  bool LoggedTimeIsOld(TimeSpan now) const;
   void LogUpToStop(UnixMs time);
   // Hands the waiter on to the step, unless the clocks do not answer.
   void WithClocks(Replicator::Waiter waiter, Step step);
@@ -87,7 +83,6 @@ class RangeTime {
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;
   ReplicaClocks clocks_;
-  bool timer_has_read_clocks_ = false;
   UnixMs due_ = 0;  // What the clocks showed before the last freeze.
   TimeStops stops_;
   std::vector<Replicator::Waiter> paused_;

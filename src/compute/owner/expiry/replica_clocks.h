@@ -23,29 +23,19 @@ class ReplicaClocks {
   using Waiter = absl::AnyInvocable<void(std::optional<TimeSpan>)>;
   void Await(Moment moment, Waiter waiter);
   void GiveUpWaiters();
-  // Up to which time to take another range's word. That range may have had only an owner's clock
-  // for it, so some memory node must bear it out, which need not be a replica.
-  UnixMs Credible(TimeSpan now) const;
 
   // Of NodeClock::Guess().
-  ClockVote Guess() const;
+  std::optional<TimeSpan> Guess() const;
 
  private:
   template <class Visit>
   void ForEachClock(Visit visit) const;
-  ClockVote NewVote() const;
-  Duration Known() const;
-  void Learn(UnixMs reached);
   void Listen();
   void Review();
   void OnDelay();
 
   Lane& lane_;
   Replicator& log_;
-  // A time that had come by that instant.
-  Duration known_ = log_.state().time * 1ms;
-  Instant known_at_ = lane_.loop.now();
-  const Duration first_wall_time_{lane_.loop.WallTime()};
   std::multimap<uint64_t, std::pair<Moment, Waiter>> waiters_;  // By the moment's number.
   bool listening_ = false;
   io::Deferred review_{lane_.loop, [this] { Review(); }};

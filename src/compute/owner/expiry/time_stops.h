@@ -10,14 +10,13 @@ namespace weir::owner {
 class TimeStops {
  public:
   struct Entry {
-    Instant began;
     Instant end;
     bool excused = false;
   };
 
   void Add(const wire::TimeStop& stop, Instant now) {
     std::erase_if(entries_, [now](const auto& entry) { return entry.second.end <= now; });
-    entries_.try_emplace(KeyOf(stop), Entry{now, now + kLengthMax});
+    entries_.try_emplace(KeyOf(stop), Entry{now + kLengthMax});
   }
   void Remove(const wire::TimeStop& stop) { entries_.erase(KeyOf(stop)); }
   // Null if it has ended.

@@ -71,25 +71,10 @@ void Joiner::TryAgreed(rpc::ReplyTo to) {
     };
     const Replicator* lower =
         alive.expired() ? nullptr : neighbours_.ServedBelow(log_.range().bounds.start);
-    if (lower == nullptr || (lower->state().time <= log_.state().time && !BringsFirstDeadlines()))
-      return decide(std::nullopt);
-    clocks_.Await(lane_.clocks.Now(), [this, &server, alive, to, decide = std::move(decide)](
-                                          std::optional<TimeSpan> now) mutable {
-      if (alive.expired() || !BringsFirstDeadlines()) return decide(now);
-      auto then = [&server, to, now, decide = std::move(decide)](bool is_kept) {
-        is_kept ? decide(now) : server.Fail(to, Code::kRetry, "the time could not be logged");
-      };
-      if (!now) return then(false);
-      neighbours_.KeepTimeBelow(log_.range().bounds.start, now->earliest, std::move(then));
-    });
+    if (lower == nullptr || lower->state().time <= log_.state().time) return decide(std::nullopt);
+    clocks_.Await(lane_.clocks.Now(), std::move(decide));
   };
   ReadRows(log_.range().bounds, kTrialPageCountMax, "", on_rows);
-}
-
-// A join record carries no time, and a range without deadlines has not kept its own.
-bool Joiner::BringsFirstDeadlines() const {
-  const Replicator* lower = neighbours_.ServedBelow(log_.range().bounds.start);
-  return lower != nullptr && lower->state().deadline_max == 0 && log_.state().deadline_max != 0;
 }
 
 std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,

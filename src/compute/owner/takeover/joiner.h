@@ -53,8 +53,6 @@ class Joiner {
    public:
     // The one that is served here and has the keys just below; null if there is none.
     virtual const Replicator* ServedBelow(std::string_view key) = 0;
-    // See TimeKeeper::PrepareForJoin.
-    virtual void KeepTimeBelow(std::string_view key, UnixMs reached, Replicator::Waiter waiter) = 0;
     // Tries to have it served here, in an epoch after the seal.
     virtual void TakeBelow(const JoinPayload& join_payload) = 0;
 
@@ -93,7 +91,6 @@ class Joiner {
 
   void ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done);
   void TryAgreed(rpc::ReplyTo to);
-  bool BringsFirstDeadlines() const;
   std::string_view Obstacle(const std::optional<std::string>& rows, Position read_from) const;
   // `now` is a time that this range has reached, by its log or its clocks.
   void Seal(rpc::ReplyTo to, UnixMs now);

@@ -21,12 +21,8 @@ constexpr UnixMs kExcessDivisor = 100;
 
 UnixMs OrForEver(UnixMs deadline) { return deadline != 0 ? deadline : UINT64_MAX; }
 
-// A time that lacks a witness catches up after at most as long as it lags, so that delays only a
-// life that is shorter.
 bool MayBeTooLong(UnixMs life, TimeSpan now) {
-  const UnixMs lag = now.shown - std::min(now.shown, now.earliest);
-  const UnixMs excess = std::max(now.disputed, lag - std::min(lag, life));
-  return excess > std::max(kExcessAllowed, life / kExcessDivisor);
+  return now.disputed > std::max(kExcessAllowed, life / kExcessDivisor);
 }
 
 class Evaluation {

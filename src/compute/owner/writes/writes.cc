@@ -671,8 +671,6 @@ bool Writes::Decide(Groups::iterator group) {
     }));
     return false;
   }
-  // An effect from the worker may hold only at an earlier time.
-  if (now.earliest < effect.pending) time_.KeepKnown(now);
   effect.cleared ? LogClear(write, effect)
                  : Log(write.to, write.request, effect.mutations, effect.outcomes.view(),
                        std::move(write.place));

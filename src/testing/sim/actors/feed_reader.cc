@@ -78,7 +78,7 @@ void FeedReader::OpenSnapshot() {
   const auto ttl = ceil<std::chrono::milliseconds>(finishing_ ? 20s : settings_.storm_length);
   const auto on_open = [this](Status status, std::string_view id) {
     if (status.message == client::kClocksApart.message) {
-      if (!ClocksMayRefuseRead(world()))
+      if (!ClocksMayRefuseRead(world(), /*all_are_up=*/false))
         world().Fail("a snapshot is refused for clocks that are right");
       opener_.emplace(loop_, Addresses());
     }

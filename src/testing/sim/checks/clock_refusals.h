@@ -1,18 +1,30 @@
 #pragma once
 
-// When docs/expiry.md lets a call get BUSY because clocks disagree.
+// When docs/expiry.md lets a call get BUSY because clocks disagree. Only memory nodes' clocks
+// count, and no run has a stop of ten minutes.
+
+#include <algorithm>
+#include <functional>
+#include <vector>
 
 #include "testing/sim/world/world.h"
 
 namespace weir::sim {
 
-// A range's time can lack a witness for over 2 s only if two replicas have started as late. That
-// ends when the cluster heals, whereas wrong clocks stay wrong.
-inline bool ClocksMayRefuseWrite(const World& world, bool has_healed) {
-  const auto is_late = [](const auto& start) { return start.second > 2s; };
-  return world.clock_spread() > 2s ||
-         (!has_healed && std::ranges::count_if(world.memory_starts(), is_late) >= 2);
+// One wrong clock is outvoted, unless another memory node is out of reach.
+inline bool ClocksMayDifferBy(Duration length, const World& world, bool all_are_up) {
+  std::vector<Duration> errors;
+  for (const auto& [node, error] : world.clock_errors()) errors.push_back(error);
+  if (all_are_up && errors.size() < 2) return false;
+  std::ranges::sort(errors, std::greater());
+  errors.resize(2);
+  return errors[0] + errors[1] > length;
 }
-inline bool ClocksMayRefuseRead(const World& world) { return world.clock_spread() > 100ms; }
+inline bool ClocksMayRefuseWrite(const World& world, bool all_are_up) {
+  return ClocksMayDifferBy(2s, world, all_are_up);
+}
+inline bool ClocksMayRefuseRead(const World& world, bool all_are_up) {
+  return ClocksMayDifferBy(100ms, world, all_are_up);
+}
 
 }  // namespace weir::sim

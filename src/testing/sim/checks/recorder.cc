@@ -162,8 +162,8 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     allowed = allowed || (std::ranges::any_of(call.steps, &Step::is_logged) && overloaded_());
     const bool writes = std::ranges::any_of(call.steps, &Step::is_logged);
     if (status.message.starts_with("the memory nodes' clocks disagree")) {
-      const bool has_healed = call.began >= must_succeed_from_;
-      allowed = writes ? ClocksMayRefuseWrite(world_, has_healed) : ClocksMayRefuseRead(world_);
+      const bool all_are_up = call.began >= must_succeed_from_ && !has_exile_;
+      allowed = (writes ? ClocksMayRefuseWrite : ClocksMayRefuseRead)(world_, all_are_up);
       if (writes) refused_for_clocks_[call.client] = tick_;
     } else if (writes && call.began <= refused_for_clocks_[call.client]) {
       allowed = true;  // A client sheds the writes that wait behind a refused one.

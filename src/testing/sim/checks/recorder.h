@@ -70,7 +70,8 @@ class Recorder {
   void Fence(uint32_t client);
 
   // From now on a call that begins must succeed, except that a write may be refused in overload.
-  void DemandSuccess(std::function<bool()> overloaded) {
+  void DemandSuccess(bool has_exile, std::function<bool()> overloaded) {
+    has_exile_ = has_exile;
     must_succeed_from_ = tick_ + 1;
     overloaded_ = std::move(overloaded);
   }
@@ -138,6 +139,7 @@ class Recorder {
   std::vector<std::pair<Tick, uint64_t>> last_watches_;
   Tick tick_ = 0;
   Tick must_succeed_from_ = kNever;
+  bool has_exile_ = false;  // A memory node has stayed away since then.
   std::function<bool()> overloaded_;
 };
 

@@ -160,11 +160,12 @@ TEST_F(Scenario, TwoCopiesThatDifferRefuseJustThatKeyUntilTheThirdTells) {
   Plant(scene, 1, "key150", "wrong");
   scene.Pass(3 * kPeriod);
   // Each period disputes the whole page again, until a repeat has narrowed it down.
-  for (int count = 0; count < 6 && CredenceOn(scene, 0).Disputes("key151"); ++count) scene.Pass(1s);
+  for (int count = 0; count < 8 && CredenceOn(scene, 0).Disputes("key151"); ++count) scene.Pass(1s);
   EXPECT_THAT(OddNodes(scene), ElementsAre("memory-0", "memory-1"));
-  EXPECT_THAT(scene.Get("key150"), HasSubstr("differ"));
   EXPECT_EQ(scene.Get("key149"), kRight);
   EXPECT_EQ(scene.Get("key151"), kRight);
+  // Last, as it takes long enough for the next period to begin.
+  EXPECT_THAT(scene.Get("key150"), HasSubstr("differ"));
   const Route upper = scene.Call(wire::Split{"key100"}).value();
   EXPECT_THAT(scene.Get("key150"), HasSubstr("differ"));
   EXPECT_FALSE(scene.Call(wire::Join{upper.range.id}));

@@ -18,7 +18,13 @@ class ExpiryAcrossRanges : public Scenario {
 
   // The first pair expires soon after this.
   void WritePairs(Duration upper_clock_error) {
-    for (const size_t index : {3, 4, 5}) scene.memory(index).host().wall_offset = upper_clock_error;
+    for (const size_t index : {3, 4, 5}) {
+      scene.memory(index).host().wall_offset = upper_clock_error;
+      if (upper_clock_error == 0s) continue;
+      // Or the two sets would keep one time.
+      for (const size_t other : {0, 1, 2})
+        scene.CutOff(scene.memory(index), scene.memory(other), 1h);
+    }
     scene.Pass(abs(upper_clock_error) + 1s);
     const Duration began = scene.now();
     std::vector<Outcome> outcomes;
@@ -145,6 +151,9 @@ TEST_F(ExpiryAcrossRanges, ReadsWaitForClocksThatAreHalfASecondBehind) {
 TEST_F(ExpiryAcrossRanges, ClocksThatAreFarApartStopOnlyTheReadsThatWouldShowIt) {
   WritePairs(20s);
   PutExpiring("a99", 10s);
+  PutExpiring("z", 1ms);
+  scene.Pass(5ms);
+  ASSERT_EQ(scene.Get("z"), "no value");  // So the upper range has logged its time.
   scene.Put("b", "v");
   scene.Put("y", "v");
   std::map<std::string, Code> codes;
@@ -172,7 +181,7 @@ TEST_F(ExpiryAcrossRanges, ClocksThatAreFarApartStopOnlyTheReadsThatWouldShowIt)
   EXPECT_EQ(scene.Get("a99"), "");
 }
 
-TEST_F(ExpiryAcrossRanges, RightClocksStopNoReadThoughOneRangeLacksAWitness) {
+TEST_F(ExpiryAcrossRanges, RightClocksStopNoReadThoughOneRangeLacksAMemberAfterAStop) {
   scene.compute().directory()->RaiseLevel(kKnownLevel);
   scene.Pass(3s);
   WritePairs(0s);

@@ -1,7 +1,6 @@
 // The seeds allow a key to expire at any time after its deadline. These show when it does.
 
-#include <gtest/gtest-spi.h>
-
+#include "protocol/wire/clock_calls.h"
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -85,13 +84,21 @@ void ExpectLifeOf(Scene& scene, std::chrono::milliseconds ttl) {
   EXPECT_EQ(scene.Get("lock"), "no value");
 }
 
-// The nodes then take that time for granted.
 void RestartWithClocksOffBy(Scene& scene, std::initializer_list<size_t> nodes, Duration error) {
   for (const size_t index : nodes) {
     scene.StopCleanly(index);
     scene.memory(index).host().wall_offset = error;
     scene.memory(index).Start();
     scene.Pass(2s);
+  }
+}
+
+// As `weir clock accept` does on a machine whose clock is off by that much.
+void AcceptClocksOffBy(Scene& scene, std::initializer_list<size_t> nodes, Duration error) {
+  for (const size_t index : nodes) {
+    scene.memory(index).host().wall_offset = error;
+    const wire::AcceptClock accept{(kWallTimeAtStart + scene.now() + error).count()};
+    ASSERT_EQ(scene.AskMemory(index, accept), rpc::Code::kOk);
   }
 }
 
@@ -230,15 +237,14 @@ TEST_F(Scenario, ClocksThatLeapTogetherCostAKeyNoMoreThanTheLeapHasLasted) {
       ASSERT_EQ(scene.Write({Expiring("before", "v", 25s)}), Code::kOk);
       set_clocks(error);
       scene.Pass(2s);
-      const Code during = scene.Write({Expiring("during", "v", 30s)});
-      ASSERT_EQ(during, error > 0s ? Code::kBusy : Code::kOk);
+      ASSERT_EQ(scene.Write({Expiring("during", "v", 30s)}), Code::kBusy);
       scene.Pass(8s);
       EXPECT_EQ(scene.Get("before"), "v");
-      EXPECT_EQ(ReportOnFirst(scene).time_lag_ms > UnixMs{999h / 1ms}, error > 0s);
+      EXPECT_GT(ReportOnFirst(scene).time_lag_ms, UnixMs{999h / 1ms});
       set_clocks(0s);
       scene.Pass(14s);
       EXPECT_EQ(scene.Get("before"), "v");
-      EXPECT_EQ(scene.Get("during"), during == Code::kOk ? "v" : "no value");
+      EXPECT_EQ(scene.Get("during"), "no value");
       ExpectLifeOf(scene, 2s);
       EXPECT_EQ(scene.Get("before"), "no value");
     }
@@ -268,13 +274,14 @@ TEST_F(Scenario, TwoNodesThatStartWithWrongClocksExpireNoKey) {
     EXPECT_EQ(scene.Get("k"), "v");
     for (const size_t index : {0, 1, 2}) scene.memory(index).host().wall_offset = 0s;
     scene.memory(2).Start();
-    scene.Pass(2s);
+    // The time has gained a second in each of the fault's, and gives them back as slowly.
+    all_are_wrong ? scene.Pass(46s) : AcceptClocksOffBy(scene, {0, 1, 2}, 0s);
     ExpectLifeOf(scene, 1s);
     EXPECT_EQ(scene.Get("k"), "v");
   }
 }
 
-TEST_F(Scenario, OpenBugBelowLevel2TheyDoIfAllClocksAreWrong) {
+TEST_F(Scenario, NorDoTheyIfAllClocksAreWrongInAClusterThatIsJustFounded) {
   Scene scene(3);
   ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
   scene.compute().host().wall_offset = scene.memory(2).host().wall_offset = 1000h;
@@ -282,8 +289,7 @@ TEST_F(Scenario, OpenBugBelowLevel2TheyDoIfAllClocksAreWrong) {
   scene.StopCleanly(2);
   ChangeOwner(scene);
   scene.Pass(20s);
-  const bool is_kept = scene.Get("k") == "v";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  EXPECT_EQ(scene.Get("k"), "v");
 }
 
 TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
@@ -300,8 +306,9 @@ TEST_F(Scenario, NorDoTheyEndARangesFirstDeadline) {
   EXPECT_EQ(scene.Get("k"), "v");
 }
 
-// The upper range logs the wrong time with its first deadline. Returns what is left of a key in the
-// lower range, which has yet to expire, after a read of both and a change of owner.
+// The upper range gets its first deadline under wrong clocks. Returns what is left of a key in the
+// lower range, whose life is over twice as long as the fault, after a read of both and a change of
+// owner.
 std::string AfterAReadBesideAWrongTime(std::chrono::milliseconds error,
                                        std::chrono::milliseconds delay = 0s) {
   const std::chrono::milliseconds life = error / 2 + delay / 2;
@@ -333,12 +340,11 @@ TEST_F(Scenario, AReadCarriesNoTimeThatIsFarAheadIntoAnotherRange) {
 
 TEST_F(Scenario, NorOneThatIsAheadByMoreThanTheFaultHasLasted) {
   EXPECT_EQ(AfterAReadBesideAWrongTime(8min), "v");
-  EXPECT_EQ(AfterAReadBesideAWrongTime(30s), "v");
-  EXPECT_EQ(AfterAReadBesideAWrongTime(2min, /*delay=*/64s), "v");
+  EXPECT_EQ(AfterAReadBesideAWrongTime(45s), "v");
+  EXPECT_EQ(AfterAReadBesideAWrongTime(4min, /*delay=*/64s), "v");
 }
 
-// The lower range's logged time is a few seconds older than the upper one's.
-TEST_F(Scenario, RangesThatLagByDifferentGapsAreReadTogetherOnceTheirNodesHaveRunAsLong) {
+TEST_F(Scenario, AfterALongStopRangesLagAlikeAndAreReadTogether) {
   Scene scene(3);
   FinishUpgrade(scene);
   const Route upper = scene.Call(wire::Split{"m"}).value();
@@ -353,21 +359,20 @@ TEST_F(Scenario, RangesThatLagByDifferentGapsAreReadTogetherOnceTheirNodesHaveRu
   for (const size_t index : {0, 1}) scene.memory(index).Start();
   scene.RestartComputeAndClient();
   ASSERT_TRUE(scene.Take(lower) && scene.Take(upper));
-  scene.Pass(13s);
-  ASSERT_EQ(scene.Get("x"), "no value");
-  ASSERT_EQ(scene.Get("a"), "v");
-  std::optional<size_t> row_count;
-  scene.UseClient(0, [&](Store& store) {
-    store.Scan({}, [&](const Status& status, std::span<const Row> rows) {
-      if (status.ok()) row_count = rows.size();
+  std::set<size_t> row_counts;
+  for (int count = 0; count < 240; ++count, scene.Pass(50ms)) {
+    scene.UseClient(0, [&](Store& store) {
+      store.Scan({}, [&](const Status& status, std::span<const Row> rows) {
+        EXPECT_TRUE(status.ok()) << status.message;
+        row_counts.insert(rows.size());
+      });
     });
-  });
-  scene.Pass(1s);
-  EXPECT_EQ(row_count, 0);
+  }
+  EXPECT_TRUE(row_counts.contains(2) && row_counts.contains(0));
+  EXPECT_EQ(scene.Get("a"), "no value");
 }
 
-// journal/bugs/a-read-spreads-a-wrong-time.md
-TEST_F(Scenario, OpenBugRightClocksStopNoReadOfARangeThatGotItsFirstDeadlineAfterAStop) {
+TEST_F(Scenario, RightClocksStopNoReadOfARangeThatGotItsFirstDeadlineAfterAStop) {
   Scene scene(3);
   FinishUpgrade(scene);
   const Route upper = scene.Call(wire::Split{"m"}).value();
@@ -389,15 +394,13 @@ TEST_F(Scenario, OpenBugRightClocksStopNoReadOfARangeThatGotItsFirstDeadlineAfte
     scene.Pass(10s);
     return code;
   };
-  const bool is_busy = scan() == Code::kBusy;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_busy), "is_busy");
+  EXPECT_EQ(scan(), Code::kOk);
   scene.memory(2).Start();
   scene.Pass(2s);
   EXPECT_EQ(scan(), Code::kOk);
 }
 
-// An owner of 0.3 logs no time while the replicas restart. Nor does a dead one.
-TEST_F(Scenario, AmidAnUpgradeKeysExpireThoughOneNodeIsAway) {
+TEST_F(Scenario, AfterRestartsWithoutAnOwnerKeysExpireThoughOneNodeIsAway) {
   Scene scene(3);
   ASSERT_EQ(scene.Write({Expiring("short", "v", 30s)}), Code::kOk);
   ASSERT_EQ(scene.Write({Expiring("long", "v", 1h)}), Code::kOk);
@@ -445,16 +448,86 @@ TEST_F(Scenario, AClockThatIsMendedAfterItsStartHoldsNoKeyBack) {
   ExpectLifeOf(scene, 1s);
 }
 
-TEST_F(Scenario, ExpiryCatchesUpWithAStopThoughOneNodeStaysAway) {
+TEST_F(Scenario, AShortStopDelaysNoKeyThoughOneNodeStaysAway) {
   Scene scene(3);
   StopAllForAMinute(scene);
   for (const size_t index : {0, 1}) scene.memory(index).Start();
   ChangeOwner(scene);
-  EXPECT_EQ(scene.Write({Expiring("meanwhile", "v", 1s)}), Code::kBusy);
-  ASSERT_EQ(scene.Write({Expiring("meanwhile", "v", 60s)}), Code::kOk);
-  scene.Pass(62s);
+  ExpectLifeOf(scene, 1s);
   EXPECT_EQ(scene.Get("short"), "no value");
-  EXPECT_EQ(scene.Get("meanwhile"), "no value");
+  EXPECT_EQ(scene.Get("long"), "v");
+}
+
+// Two of the three nodes return. The key "long" has its deadline 39 minutes later.
+void StopAllForTwentyMinutes(Scene& scene) {
+  StopAllForAMinute(scene);
+  scene.Pass(20min);
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  ChangeOwner(scene);
+  EXPECT_EQ(scene.Get("short"), "v");
+  EXPECT_EQ(scene.Write({Expiring("lock", "v", 1h)}), Code::kBusy);
+  EXPECT_EQ(scene.Write({Expiring("fare", "v", 720h)}), Code::kOk);
+  EXPECT_GT(ReportOnFirst(scene).time_lag_ms, UnixMs{20min / 1ms});
+}
+
+TEST_F(Scenario, ExpiryCatchesUpWithALongStopAfterAsLongAgain) {
+  Scene scene(3);
+  StopAllForTwentyMinutes(scene);
+  scene.Pass(22min);
+  EXPECT_EQ(scene.Get("short"), "no value");
+  EXPECT_EQ(scene.Get("long"), "v");
+  ExpectLifeOf(scene, 1s);
+}
+
+TEST_F(Scenario, OrAtOnceOnAnOperatorsWordWhichANodeThatWasAwayFollows) {
+  Scene scene(3);
+  StopAllForTwentyMinutes(scene);
+  AcceptClocksOffBy(scene, {0, 1}, 0s);
+  ExpectLifeOf(scene, 1s);
+  EXPECT_EQ(scene.Get("short"), "no value");
+  scene.memory(2).Start();
+  scene.Pass(5s);
+  scene.StopCleanly(0);
+  ExpectLifeOf(scene, 1s);
+  EXPECT_EQ(scene.Get("long"), "v");
+}
+
+TEST_F(Scenario, AllNodesThatStartTogetherWithWrongClocksExpireNoKey) {
+  Scene scene(3);
+  StopAllForAMinute(scene);
+  scene.compute().host().wall_offset = 1000h;
+  for (const size_t index : {0, 1, 2}) {
+    scene.memory(index).host().wall_offset = 1000h;
+    scene.memory(index).Start();
+  }
+  ChangeOwner(scene);
+  scene.Pass(20s);
+  EXPECT_EQ(scene.Get("long"), "v");
+}
+
+TEST_F(Scenario, TwoThatStartTogetherFiveMinutesAheadTakeTheTimeOfTheThird) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  ASSERT_EQ(scene.Write({Expiring("k", "v", 2min)}), Code::kOk);
+  for (const size_t index : {0, 1}) scene.StopCleanly(index);
+  for (const size_t index : {0, 1}) {
+    scene.memory(index).host().wall_offset = 5min;
+    scene.memory(index).Start();
+  }
+  ChangeOwner(scene);
+  for (int count = 0; count < 50; ++count, scene.Pass(100ms)) ASSERT_EQ(scene.Get("k"), "v");
+}
+
+TEST_F(Scenario, ANodeThatStoodStillWithItsClocksTakesTheTimeOfItsPeers) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  Host& host = scene.memory(0).host();
+  host.SetPace(scene.now(), 100, /*pause=*/1h);
+  scene.Freeze(0, 0s, 1h);
+  scene.Pass(1h);
+  host.wall_offset = 1h;  // By its time server.
+  scene.Pass(3s);
+  scene.StopCleanly(2);
   ExpectLifeOf(scene, 1s);
 }
 
@@ -481,47 +554,41 @@ TEST_F(Scenario, ThreeNodesThatStartWithWrongClocksExpireNoKeyIfTheOwnersIsRight
     scene.memory(index).Start();
   }
   ChangeOwner(scene);
-  EXPECT_EQ(scene.Get("short"), "no value");
   EXPECT_EQ(scene.Get("long"), "v");
   EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
   EXPECT_GT(ReportOnFirst(scene).time_lag_ms, UnixMs{999h / 1ms});
-  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
+  for (const size_t index : {0, 1, 2}) scene.memory(index).host().wall_offset = 0h;
+  EXPECT_EQ(scene.Get("short"), "no value");
   ExpectLifeOf(scene, 1s);
   EXPECT_EQ(scene.Get("long"), "v");
 }
 
-TEST_F(Scenario, ASlowOwnerHoldsKeysBackAfterAStopOnlyUntilItIsMended) {
+TEST_F(Scenario, ASlowOwnerHoldsNoKeyBackAfterAStop) {
   Scene scene(3);
   StopAllForAMinute(scene);
   scene.compute().host().wall_offset = -1000h;
   for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
   ChangeOwner(scene);
-  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
-  scene.compute().host().wall_offset = 0h;
   EXPECT_EQ(scene.Get("short"), "no value");
   ExpectLifeOf(scene, 1s);
 }
 
-// With one away, nothing tells this from two replicas that have started ahead.
-TEST_F(Scenario, AnOwnerThatStartsSlowGivesAFirstKeyItsLifeOrRefusesIt) {
+TEST_F(Scenario, AnOwnerThatStartsSlowGivesAFirstKeyItsLife) {
   Scene scene(3);
   FinishUpgrade(scene);
   scene.compute().host().wall_offset = -1000h;
   ChangeOwner(scene);
   scene.StopCleanly(2);
-  EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
-  scene.memory(2).Start();
-  scene.Pass(2s);
   ExpectLifeOf(scene, 1s);
 }
 
-TEST_F(Scenario, OpenBugThreeNodesThatStartWithWrongClocksExpireKeys) {
+TEST_F(Scenario, ThreeNodesThatStartWithWrongClocksExpireNoKey) {
   Scene scene(3);
   FinishUpgrade(scene);
   ASSERT_EQ(scene.Write({Expiring("k", "v", 1h)}), Code::kOk);
   scene.compute().host().wall_offset = 1000h;
   RestartWithClocksOffBy(scene, {0, 1, 2}, 1000h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scene.Get("k"), "v"), "no value");
+  EXPECT_EQ(scene.Get("k"), "v");
 }
 
 TEST_F(Scenario, NoLifeIsCountedFromEitherOfTwoClocksThatAreFarApart) {
@@ -575,17 +642,18 @@ TEST_F(Scenario, NorDoTwoThatStartAheadIfTheOwnersIsRight) {
 
 TEST_F(Scenario, NorIfItIsAsWrong) { EXPECT_FALSE(OutlivesTwoWrongStarts(3h, 3h, 10s)); }
 
-TEST_F(Scenario, OpenBugThenTheyLengthenALifeThatIsLongerThanTheError) {
-  const bool is_late = OutlivesTwoWrongStarts(1min, 1min, 2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
+TEST_F(Scenario, NorALifeThatIsLongerThanTheError) {
+  EXPECT_FALSE(OutlivesTwoWrongStarts(1min, 1min, 2min));
 }
 
 TEST_F(Scenario, NoLifeIsCountedFromARangesTimeThatIsAhead) {
   Scene scene(3);
   ASSERT_EQ(scene.Write({Expiring("a", "v", 30s)}), Code::kOk);
-  RestartWithClocksOffBy(scene, {0, 1, 2}, 1min);
+  AcceptClocksOffBy(scene, {0, 1, 2}, 1min);
+  scene.Pass(2s);
   ASSERT_EQ(scene.Get("a"), "no value");
-  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
+  AcceptClocksOffBy(scene, {0, 1, 2}, 0h);
+  scene.Pass(2s);
   EXPECT_EQ(scene.Write({Expiring("lock", "v", 10s)}), Code::kBusy);
   EXPECT_EQ(scene.Write({Expiring("fare", "v", 24h)}), Code::kOk);
   EXPECT_EQ(ReportOnFirst(scene).time_lag_ms, 0);
@@ -608,10 +676,11 @@ TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
                          {.kind = Kind::kRead, .key = "a", .report = Operation::Report::kExpiry}},
                         &outcomes),
             Code::kOk);
-  RestartWithClocksOffBy(scene, {0, 1, 2}, 1000h);
+  AcceptClocksOffBy(scene, {0, 1, 2}, 1000h);
   scene.Pass(20s);
   ASSERT_EQ(scene.Get("a"), "no value");
-  RestartWithClocksOffBy(scene, {0, 1, 2}, 0h);
+  AcceptClocksOffBy(scene, {0, 1, 2}, 0h);
+  scene.Pass(2s);
 
   Operation put = Expiring("b", "v", std::chrono::milliseconds(outcomes.at(1).expires_at_ms));
   put.expiry = Expiry::kAt;

@@ -228,7 +228,7 @@ TEST_F(Scenario, AFeedShowsThatAKeyHasExpiredByJoiningARangeWithALaterTime) {
   ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
   ASSERT_EQ(scene.Get("x"), "no value");
   EXPECT_EQ(feed.CatchUp(), Code::kOk);
-  EXPECT_THAT(feed.keys, ElementsAre("m", "x", "m"));
+  EXPECT_THAT(feed.keys, ElementsAre("x", "m"));
 }
 
 TEST_F(Scenario, AFeedsLongWaitEndsOnceItsCursorHasMoved) {

@@ -1,4 +1,4 @@
-// Keys expire on time while one memory node is away, or else a short life is refused.
+// Keys expire on time while one memory node is away.
 
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -45,13 +45,12 @@ class KeptTime : public Scenario {
     ASSERT_TRUE(scene.Take(route));
   }
 
-  // Any record after the join may be lost with the owner, so `time_at_join` is what counts.
+  // Any record after the join may be lost with the owner.
   Route JoinAndKillOwner(const Route& upper) {
     Route lower = scene.Call(wire::Confirm{"a"}).value();
     scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
       if (log.range().id != 1 || !log.range().bounds.end.empty() || lower.range.joined != 0) return;
       lower = {log.range(), log.epoch()};
-      time_at_join = log.state().time;
     });
     EXPECT_TRUE(scene.Call(wire::Join{upper.range.id}));
     EXPECT_EQ(scene.Get("session"), "v");
@@ -60,10 +59,7 @@ class KeptTime : public Scenario {
     return lower;
   }
 
-  UnixMs Now() const { return (kWallTimeAtStart + scene.now()) / 1ms; }
-
   UnixMs logged_time = 0;
-  UnixMs time_at_join = 0;
   Scene scene{6};
 };
 
@@ -119,60 +115,56 @@ TEST_F(KeptTime, AJoinThatBringsTheFirstDeadlinesDelaysNoKey) {
   const Route upper = scene.Call(wire::Split{"m"}).value();
   ASSERT_EQ(Set("session", 24h), Code::kOk);
   scene.Pass(40s);
-  const UnixMs began = Now();
   const Route joined = JoinAndKillOwner(upper);
-  EXPECT_GE(time_at_join, began);
   scene.memory(2).Kill();
   ChangeOwner(joined);
   ExpectALockToLastItsTime();
   EXPECT_EQ(scene.Get("session"), "v");
 }
 
-// The range below has no deadlines, so it would take its owner's word for the time.
 TEST_F(KeptTime, NorDoesItEndOneEarly) {
   const Route upper = scene.Call(wire::Split{"m"}).value();
   ASSERT_EQ(Set("session", 1h), Code::kOk);
   scene.compute().host().wall_offset = 3h;
   for (const size_t index : {0, 1}) Restart(index, 3h);
   const Route joined = JoinAndKillOwner(upper);
-  EXPECT_LE(time_at_join, Now());
   scene.memory(2).Kill();
   ChangeOwner(joined);
   scene.Pass(20s);
   EXPECT_EQ(scene.Get("session"), "v");
 }
 
-TEST_F(KeptTime, ALifeThatEndsBeforeTheRangeHasAWitnessIsRefused) {
+TEST_F(KeptTime, NorDoesAStopOfAllReplicas) {
   ASSERT_EQ(Set("session", 24h), Code::kOk);
   scene.compute().Kill();
   for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
-  scene.Pass(1min);
+  scene.Pass(1h);
   for (const size_t index : {0, 1}) scene.memory(index).Start();
   ChangeOwner(scene.first);
-  EXPECT_EQ(Set("lock", 500ms), Code::kBusy);
-  EXPECT_EQ(Set("lock", 55s), Code::kBusy);
-  EXPECT_EQ(scene.Get("lock"), "no value");
-  ASSERT_EQ(Set("longer", 65s), Code::kOk);
-  scene.Pass(64950ms);
-  EXPECT_EQ(scene.Get("longer"), "v");
-  scene.Pass(60ms);
-  EXPECT_EQ(scene.Get("longer"), "no value");
   ExpectALockToLastItsTime();
 }
 
-// The long life has the range log the slow owner's time.
-TEST_F(KeptTime, SoIsOneAfterASlowOwnerHasBeenMended) {
+TEST_F(KeptTime, NorDoesASlowOwner) {
   scene.compute().host().wall_offset = -1h;
   ChangeOwner(scene.first);
   scene.memory(2).Kill();
-  EXPECT_EQ(Set("lock", 500ms), Code::kBusy);
+  ExpectALockToLastItsTime();
   ASSERT_EQ(Set("fare", 720h), Code::kOk);
   scene.compute().host().wall_offset = 0h;
   ChangeOwner(scene.first);
-  EXPECT_EQ(Set("lock", 500ms), Code::kBusy);
-  scene.memory(2).Start();
-  scene.Pass(2s);
   ExpectALockToLastItsTime();
+}
+
+TEST_F(KeptTime, NorDoNodesThatStartOnEmptyDisksWithWrongClocksEndOneEarly) {
+  ASSERT_EQ(Set("session", 1h), Code::kOk);
+  for (const size_t index : {3, 4, 5}) {
+    scene.memory(index).Kill();
+    scene.memory(index).host().wall_offset = 3h;
+  }
+  for (const size_t index : {3, 4, 5}) scene.RestartOn(index, scene.memory(index).EmptyDisks());
+  scene.MoveToSecondSet(1);
+  scene.Pass(20s);
+  EXPECT_EQ(scene.Get("session"), "v");
 }
 
 }  // namespace

@@ -54,7 +54,6 @@ MemoryNode::MemoryNode(Network& network, const Settings& settings, std::string n
 
 void MemoryNode::Start() {
   world().Note("{} starts", name());
-  world().NoteMemoryStart(name());
   if (damaged_) ++loss_count_;
   Process& process = process_.emplace(network_, host_);
   arena_ = pool::Arena::Create(settings_.arena);
@@ -88,7 +87,16 @@ void MemoryNode::Start() {
             level_ = std::max(level_, level);
             return absl::OkStatus();
           },
-      .name = name()};
+      .name = name(),
+      .memory_nodes =
+          [this] {
+            std::map<std::string, std::string> nodes;
+            for (size_t index = 0; index < settings_.memory_count; ++index) {
+              const std::string node = fmt::format("memory-{}", index);
+              nodes[node] = node;
+            }
+            return nodes;
+          }};
   replica::Options options = settings_.replica;
   options.known_level = known_level_;
   auto service = replica::Service::Open(environment, options);

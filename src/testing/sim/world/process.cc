@@ -39,7 +39,7 @@ Loop::~Loop() {
 
 uint64_t Loop::WallTime() const {
   const Duration time = host_.wall_offset + host_.Ticks(world_.now());
-  if (host_.is_server) world_.NoteClockError(time - world_.now());
+  if (host_.is_memory_node) world_.NoteClockError(host_.name, time - world_.now());
   return (kWallTimeAtStart + time).count();
 }
 

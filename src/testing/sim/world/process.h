@@ -29,7 +29,7 @@ struct Host {
   void SetPace(Duration now, int64_t percent, Duration pause = {});
 
   std::string name;
-  bool is_server = name.starts_with("memory-") || name.starts_with("compute-");
+  bool is_memory_node = name.starts_with("memory-");
   Duration boot_offset{};
   int64_t clock_percent = 100;  // The pace of the monotonic clock.
   Duration wall_offset{};

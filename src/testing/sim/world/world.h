@@ -44,15 +44,11 @@ class World {
   bool clocks_are_right() const { return clock_fault_count_ == 0; }
   int clock_fault_count() const { return clock_fault_count_; }
   void DistrustClocks() { ++clock_fault_count_; }
-  // How far apart the true time and all the wall times that servers have read may lie.
-  Duration clock_spread() const { return clock_error_max_ - clock_error_min_; }
-  void NoteClockError(Duration error) {
-    clock_error_min_ = std::min(clock_error_min_, error);
-    clock_error_max_ = std::max(clock_error_max_, error);
+  // How far the memory node's wall clock has been from the true time, at the worst.
+  const std::map<std::string, Duration>& clock_errors() const { return clock_errors_; }
+  void NoteClockError(const std::string& node, Duration error) {
+    if (error != 0ns) clock_errors_[node] = std::max(clock_errors_[node], abs(error));
   }
-  // When each memory node last started.
-  const std::map<std::string, Duration>& memory_starts() const { return memory_starts_; }
-  void NoteMemoryStart(const std::string& name) { memory_starts_[name] = now_; }
 
   // Only the first failure is kept.
   void Fail(std::string reason);
@@ -92,9 +88,7 @@ class World {
   Duration disturbed_until_{};
   bool calm_ = false;
   int clock_fault_count_ = 0;
-  Duration clock_error_min_{};
-  Duration clock_error_max_{};
-  std::map<std::string, Duration> memory_starts_;
+  std::map<std::string, Duration> clock_errors_;
   std::string failure_;
   uint64_t digest_ = 0;
   std::string_view actor_;
