@@ -107,7 +107,7 @@ def passes(program: pathlib.Path, seed: int) -> bool:
 
 
 def try_scenario(rule: Rule, without: pathlib.Path) -> bool:
-    command = [str(without), f"--gtest_filter=Scenario.{rule.scenario}"]
+    command = [str(without), f"--gtest_filter=*.{rule.scenario}"]
     noticed = subprocess.run(command, capture_output=True).returncode != 0
     print(f"| `{rule.name}` | {rule.rule} | | scenario | {'fails' if noticed else '**missed**'} |",
           flush=True)

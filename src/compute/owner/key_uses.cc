@@ -275,7 +275,7 @@ void KeyUses::Range::OnCommit(Position commit) {
 
 // It does not wait for what is logged after it came: that was due later, or has been refused.
 bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, const Requester& read) const {
-  WEIR_CHECK(HasNoted(read));
+  WEIR_CHECK(HasNotedRead(read));
   WEIR_CHECK(keys.slots.size() <= 1);
   const bool is_lookup = !keys.slots.empty();
   if (uncommitted_.empty() || (is_lookup && !HasPendingWrite(keys, kNobody))) return false;

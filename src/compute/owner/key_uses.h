@@ -224,8 +224,13 @@ class KeyUses::Range {
 
   const Past& past() const { return past_; }
 
-  // Whether the request was noted here, before it was held.
-  bool HasNoted(const Requester& request) const { return request.noted >= began_; }
+  // Reads are served from now on.
+  void OnServing() { serving_since_ = lane_.loop_.ExactNow(); }
+
+  // Whether the request was noted here, before it was held. A hold of the whole lane was noted only
+  // in the ranges that were served by then.
+  bool HasNotedWrite(const Requester& write) const { return write.noted >= began_; }
+  bool HasNotedRead(const Requester& read) const { return read.noted >= serving_since_; }
   // If so, the request gets kRetry, and is not noted.
   bool IsReserved(const Keys& keys, Sender sender, Instant now);
   // True if it meets another sender, and so must await the witnesses. `now` must have been read
@@ -271,6 +276,7 @@ class KeyUses::Range {
 
   KeyUses& lane_;
   const Instant began_;
+  Instant serving_since_ = began_;
   Past past_;
   // The pending writes that have slots, and those that have only a span.
   Link listed_;

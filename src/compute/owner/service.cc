@@ -220,7 +220,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (request.party.value == wire::kBystander) return true;
     const KeyUses::Sender sender = KeyUses::SenderOf(request.party);
     if (std::ranges::any_of(ranges,
-                            [&](ServedRange* range) { return !range->uses().HasNoted(to); })) {
+                            [&](ServedRange* range) { return !range->uses().HasNotedRead(to); })) {
       if (RefuseIfReserved(to, ranges, keys, sender)) return false;
       to.noted = located_at_;
       RangeId met_in = 0;
@@ -328,7 +328,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     KeyUses::Place place = has_due_time ? uses.Enter(request, keys) : nullptr;
     // One that will be refused is no use of its keys. Late writes would else refuse each other.
     const bool is_new =
-        !uses.HasNoted(to) && uses.Judge(place) == KeyUses::Range::Verdict::kMayBeLogged;
+        !uses.HasNotedWrite(to) && uses.Judge(place) == KeyUses::Range::Verdict::kMayBeLogged;
     if (is_new) {
       if (RefuseIfReserved(to, {&range, 1}, keys, sender)) return;
       to.noted = located_at_;
@@ -685,6 +685,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void OnServing(Claim& claim) override {
     unsettled_.erase(claim.id());
+    claim.serving()->uses().OnServing();
     // Any that start inside were joined away. They would hide it until they found that out.
     for (auto it = serving_.lower_bound(claim.bounds().start);
          it != serving_.end() && claim.bounds().Contains(it->first); ++it) {

@@ -296,6 +296,31 @@ TEST_F(OvertakenWrites, AJoinKeepsTheUsesOfBothRanges) {
   }
 }
 
+TEST_F(OvertakenWrites, AHoldOfTheLaneCountsInARangeThatStartedWhileItWaited) {
+  Stage stage;
+  const Route upper = stage.Call(wire::Split{"m"}).value();
+  stage.Pass(1s);
+  const wire::Write pending = stage.TimelyAttempt({Put("a")}, kOther);
+  stage.BecomeDue();
+  stage.StallWitnesses(60ms);
+  stage.Get("a");
+  stage.Begin(pending);
+  // Its start record commits once the third replica is back.
+  for (const size_t index : {0, 1}) stage.memory(index).set_etcd_away(true);
+  stage.Freeze(2, 0ms, 30ms);
+  const std::optional<Code>& taken = stage.Begin(wire::Take{upper.range, upper.epoch + 1});
+  stage.Pass(10ms);
+  ASSERT_EQ(taken, std::nullopt);
+  std::optional<Fixed64> hold;
+  stage.BeginCall(wire::HoldLane{.freeze = true}, [&](const auto& result) {
+    ASSERT_TRUE(result.ok());
+    hold = result.reply.hold;
+  });
+  stage.Pass(100ms);
+  ASSERT_EQ(stage.Call(wire::ReleaseLane{hold.value()}).value().parts.size(), 2);
+  EXPECT_EQ(stage.WriteLate({Put("x")}), Code::kBusy);
+}
+
 TEST_F(OvertakenWrites, AWriteThatInsistsGetsThroughAmidReadsHoweverSlowItIs) {
   Stage stage;
   const auto insist = [&] {

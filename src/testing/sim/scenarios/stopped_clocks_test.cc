@@ -15,6 +15,21 @@ constexpr Operation kPut{Kind::kPut, "k", "abandoned"};
 constexpr Operation kPutIfPresent{Kind::kPut, "k", "abandoned", Operation::Condition::kPresent};
 constexpr Operation kErase{Kind::kEraseRange, "j", "l"};
 
+// It is due in 90 ms.
+wire::Write LeasedWrite(Scene& scene, const Operation& step, Buffer& bytes) {
+  wire::EncodeOperation(bytes, step);
+  return {.client = 7,
+          .number = uint64_t{1} << 62,
+          .operations = bytes.view(),
+          .lease_period = 1,
+          .deadline = scene.Call(wire::Extend{}).value().clock + Duration(90ms).count()};
+}
+
+void Pause(Scene& scene, Node& node, Duration length) {
+  node.host().SetPace(scene.now(), 100, length);
+  for (Thread* thread : node.process()->threads()) thread->StallUntil(scene.now() + length);
+}
+
 class Stage {
  public:
   // The write is sent for `lead` before the pause. With a negative one, it is that long on its way
@@ -23,23 +38,14 @@ class Stage {
     scene_.Put("k", "first");
     scene_.UseClient(0, [](Store& store) { store.Get("k", [](Status, Value) {}); });
     scene_.Pass(1s);
-    wire::EncodeOperation(steps_, step);
-    const wire::Write write{
-        .client = 7,
-        .number = uint64_t{1} << 62,
-        .operations = steps_.view(),
-        .lease_period = 1,
-        .deadline = scene_.Call(wire::Extend{}).value().clock + Duration(90ms).count()};
+    const wire::Write write = LeasedWrite(scene_, step, steps_);
     scene_.After(lead < 0ns ? 100ms - lead : 0ns,
                  [this, write] { scene_.BeginCall(write, [](const auto& /*result*/) {}); });
     scene_.Pass(std::max(lead, 0ns));
     Pause(scene_.compute());
   }
 
-  void Pause(Node& node) {
-    node.host().SetPace(scene_.now(), 100, kPause);
-    for (Thread* thread : node.process()->threads()) thread->StallUntil(scene_.now() + kPause);
-  }
+  void Pause(Node& node) { sim::Pause(scene_, node, kPause); }
 
   // Only its answers to the lease's questions are late, by so much after the pause.
   void DelayWitness(size_t index, Duration delay) {
@@ -135,6 +141,49 @@ TEST_F(StoppedClocks, NoScanMissesAnOldWriteThatLands) {
     });
     EXPECT_EQ(read, last);
   });
+}
+
+// The replicas say how long ago that was, and the new owner counts back by a clock that lags.
+TEST_F(StoppedClocks, ANewOwnerLogsNoOldWriteOnOneThatCameInItsPause) {
+  Scene scene(3, /*ack_disk=*/true, /*compute_count=*/2);
+  scene.StartCompute(1);
+  scene.Pass(1s);
+  scene.TellSecondCompute(wire::Take{scene.first.range, scene.first.epoch});
+  scene.Pass(1s);
+  scene.Put("k", "first");
+  scene.Pass(1s);
+  Buffer bytes;
+  const wire::Write write = LeasedWrite(scene, kPut, bytes);
+  Pause(scene, scene.compute(), 300ms);
+  for (const size_t index : {0, 1, 2})
+    scene.memory(index).process()->threads().back()->StallUntil(scene.now() + 330ms);
+  std::optional<rpc::Code> taken;
+  std::optional<rpc::Code> written;
+  scene.BeginCall(wire::Take{scene.first.range, scene.first.epoch + 1}, taken);
+  scene.BeginCall(write, written);
+  scene.Pass(100ms);
+  scene.Put("k", "later");
+  ASSERT_EQ(taken, std::nullopt);
+  scene.Pass(1s);
+  ASSERT_EQ(taken, rpc::Code::kOk);
+  EXPECT_EQ(written, rpc::Code::kRetry);
+  EXPECT_EQ(scene.Get("k"), "later");
+}
+
+TEST_F(StoppedClocks, NoLookupMissesAWriteThatWasLoggedBeforeThePause) {
+  Scene scene(3);
+  scene.Put("k", "first");
+  scene.Pass(1s);
+  Buffer bytes;
+  const wire::Write write = LeasedWrite(scene, kPut, bytes);
+  // It commits only once the third replica is back.
+  for (const size_t index : {0, 1}) scene.memory(index).set_etcd_away(true);
+  scene.Freeze(2, 0ms, 250ms);
+  scene.BeginCall(write, [](const auto& /*result*/) {});
+  scene.Pass(5ms);
+  Pause(scene, scene.compute(), 120ms);
+  scene.Pass(100ms);
+  EXPECT_EQ(scene.Get("k"), "abandoned");
 }
 
 }  // namespace
