@@ -120,7 +120,7 @@ In a third of the simulator's seeds, a reader rebuilds an interval and compares 
 
 ## Left as it is
 
-- Only a drain copies the files. Those on a lost disk are not made again, and the scrub does not read them.
+- At first only a drain copied the files. [The planner now keeps three copies](feed-copies.md).
 - On a disk that is over seven eighths full, the log goes at each flush, so even a reader that keeps up may expire.
 - Files are removed by their node's wall clock. One wrong clock costs one copy.
 - A purge removes whole files. So it can expire an absent reader that had only records without changes left to read.

@@ -8,7 +8,8 @@ import subprocess
 from base64 import b64encode
 
 from admin import post_to_etcd, write
-from cluster import WEIR
+from cluster import LONG_LEASE, WEIR
+from recorded.damage import flip
 from waiting import wait_until
 
 OLD_NODES = ("memory-0", "memory-1", "memory-2")
@@ -29,6 +30,11 @@ def stored_positions(cluster, name):
     folder = cluster.dir / cluster.node(name)["data_dir"]
     return sorted([int(part, 16) for part in file.name.split("-")[2:4]]
                   for file in folder.rglob("feed1-*"))
+
+
+def feed_files(cluster, name):
+    """Those of one stream are in its order."""
+    return sorted((cluster.dir / cluster.node(name)["data_dir"]).rglob("feed1-*"))
 
 
 def covers(files, reached, wanted):
@@ -148,3 +154,62 @@ def test_an_empty_node_that_is_down_does_not_hold_that_up(new_cluster):
     replace_disk(cluster, "memory-0")
     cluster.wait_healthy()
     wait_until(lambda: covers(stored_positions(cluster, "memory-0"), *first_file))
+
+
+def test_a_replica_that_was_far_behind_gets_the_log_that_it_skipped(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, **LONG_LEASE)
+    stored_changes(cluster)
+    cluster.run("status", "--wait")
+    cluster.kill("memory-2")
+    for _ in range(20):
+        write(cluster.patient(), {b"z%d" % index: os.urandom(500_000) for index in range(10)})
+    files = stored_positions(cluster, "memory-0")
+    cluster.start("memory-2")
+    cluster.run("status", "--wait")
+    assert covers(stored_positions(cluster, "memory-2"), files[0][0], files[len(files) // 2][1])
+
+
+def test_the_scrub_has_damaged_files_replaced_on_one_node_after_another(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, memory_args="--scrub-period=1s", **LONG_LEASE)
+    cursor = stored_changes(cluster)
+    for name in (*OLD_NODES, OLD_NODES[0]):
+        first_file, file = stored_positions(cluster, name)[0], feed_files(cluster, name)[0]
+        flip(file, 0)
+        wait_until(lambda: not file.exists())
+        assert covers(stored_positions(cluster, name), *first_file)
+    assert count_changes(cluster, cursor) == 100
+
+
+def test_the_status_names_files_that_cannot_be_repaired(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, **LONG_LEASE)
+    stored_changes(cluster)
+    damaged = [feed_files(cluster, name)[0] for name in OLD_NODES[1:]]
+    for file in damaged:
+        flip(file, 0)
+    replace_disk(cluster, "memory-0")
+    assert "no sound copy: 1 on memory-1, 1 on memory-2" in " ".join(
+        cluster.run("status", "--wait").stdout.split())
+    assert all(file.exists() for file in damaged)
+
+
+def test_no_file_is_copied_as_the_log_is_written_and_removed(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, compute_args="--feed-retention=2s " + LONG_LEASE["compute_args"])
+    client = cluster.patient()
+    client.execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)  # It keeps the stream going.
+
+    def has_removed_up_to(position):
+        write(client, {b"z%d" % index: os.urandom(100_000) for index in range(10)})
+        assert "feed" not in str(cluster.status()["problems"])
+        return all((stored_positions(cluster, name) or [[0]])[0][0] > position
+                   for name in OLD_NODES)
+
+    reached = 0
+    for _ in range(3):
+        wait_until(lambda: has_removed_up_to(reached))
+        reached = max(end for name in OLD_NODES for _, end in stored_positions(cluster, name))
+    assert not any(cluster.metrics(name).get("weir_replica_fetched_bytes_total")
+                   for name in OLD_NODES)

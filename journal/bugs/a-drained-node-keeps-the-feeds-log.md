@@ -12,8 +12,6 @@
 
 **Cost.** Each change of the disks, and each new planner, may copy those files of each range needlessly; not measured. A drain now fails if files are damaged or find no room, where it used to say so and succeed. A node takes no file during the later steps of a purge, or the nodes would give each other what they had just removed.
 
-**What is left.** A stretch that a replica skipped because it was far behind has two copies until the disks or the planner next change. And the scrub does not read the feed's files, so damage can build up in them. `tests/test_open_feed_copies.py` shows both on real nodes.
-
-No fix was built. The planner cannot tell a replica that skipped from one that was briefly behind, and a repair after each of those would copy the newest files of all ranges. Nodes would have to report it. A scrub needs the same report, and must not remove a damaged file before it is replaced, as its other sectors may be the last good ones.
+**What was left.** A stretch that a replica had skipped kept two copies until the disks or the planner next changed, and the scrub did not read the feed's files. [Looking for short files all the time](../feed-copies.md) ended both, once the nodes said which files only seem short.
 
 **Test.** `tests/test_feed_copies.py`.

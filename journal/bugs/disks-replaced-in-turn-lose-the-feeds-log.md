@@ -14,6 +14,6 @@
 
 **Cost.** After a change of disks, `--wait` lasts as long as the copying; not measured at scale. A cluster without such a log waits for nothing.
 
-**What is left.** A repair also ends when it has given up on files that are damaged or find no room, and the status does not name those. `tests/test_open_feed_copies.py` shows that for damage. No fix was built: only the planner knows which files it gave up, and it has no way yet to tell the status. The JSON's `healthy` keeps its meaning.
+**What was left.** A repair also ended when it had given up on files that were damaged or found no room, and the status did not name those. It now [judges by the files](../feed-copies.md), and the digest serves only until the upgrade from 0.4.1 is finished.
 
 **Test.** `test_the_log_of_a_lost_disk_is_copied_again` in `tests/test_feed_copies.py`, which used to wait for the files itself, and `test_a_lost_node_is_followed_until_its_log_is_copied_again`.

@@ -10,83 +10,71 @@ namespace {
 using rpc::Code;
 
 constexpr Duration kRest = 1s;
-constexpr Duration kRestAfterGivingUp = 15s;
+// After a pass that found nothing to copy, it rests this many times as long as that took.
+constexpr int kIdleRestFactor = 50;
+constexpr Duration kIdleRestMin = 5s;
+constexpr Duration kIdleRestMax = 1min;
 constexpr Duration kCopyTimeout = 2min;
 constexpr size_t kCopyCountMax = 4;  // At once. Each goes at the pace of its node's other copies.
 
+bool HasShortRange(const ClusterState& state, const Survey& survey, const FeedDisks& disks) {
+  return std::ranges::any_of(ClusterView::Draw(state, survey).ranges, [&](const RangeView& view) {
+    const size_t count = std::ranges::count_if(
+        view.CaughtUp(), [&](const std::string& node) { return disks.contains(node); });
+    return count < kReplicaCount;
+  });
+}
+
 }  // namespace
 
+// The files of a node that is just restarting would all seem short, and ranges come first.
+void FeedKeeper::NoteDisks(const ClusterState& state, const Survey& survey) {
+  FeedDisks disks = FindFeedDisks(state, survey);
+  if (disks.empty()) return;  // Few surveys take inventories.
+  awaits_ranges_ = disks != disks_ && HasShortRange(state, survey, disks);
+  if (awaits_ranges_ || disks == disks_) return;
+  disks_ = std::move(disks);
+  is_repaired_ = false;
+  damaged_.clear();
+  rests_until_ = {};
+}
+
 void FeedKeeper::Look(const ClusterState& state, const Survey& survey) {
-  if (listing_ || !copying_.empty()) return;
+  if (listing_since_ || !copying_.empty()) return;
   NoteDisks(state, survey);
   const bool draining = std::ranges::any_of(state.members, [&](const auto& entry) {
     return entry.second.role == Role::kMemory && state.IsDraining(entry.first);
   });
-  if (!repairing_ && !draining) return nodes_.reset();
-  if (loop_.now() < rests_until_) return;
+  const Instant now = loop_.ExactNow();
+  if (draining) rests_until_ = std::min(rests_until_, now + kRest);
+  if (now < rests_until_) return;
+  is_whole_ = !awaits_ranges_ && (!is_repaired_ || RepairsAlways(state));
+  if (!is_whole_ && !draining) return nodes_.reset();
   if (!nodes_) nodes_.emplace(loop_);
   members_ = state.members;
-  listing_ = true;
+  listing_since_ = now;
   ListFeedLogs(*nodes_, state, survey, [this](FeedLogs logs) { Plan(std::move(logs)); });
 }
 
 std::optional<std::string> FeedKeeper::RepairedDisks() const {
-  if (repairing_ || disks_.empty()) return std::nullopt;
-  return DigestOf(disks_);
-}
-
-// A repair waits until each range has its three copies again, as the log is short up to there.
-void FeedKeeper::NoteDisks(const ClusterState& state, const Survey& survey) {
-  FeedDisks disks = FindFeedDisks(state, survey);
-  if (disks.empty() || disks == disks_) return;
-  const auto is_short = [&](const RangeView& view) {
-    const size_t count = std::ranges::count_if(
-        view.CaughtUp(), [&](const std::string& node) { return disks.contains(node); });
-    return count < kReplicaCount;
-  };
-  if (std::ranges::any_of(ClusterView::Draw(state, survey).ranges, is_short)) return;
-  disks_ = std::move(disks);
-  repairing_ = true;
-  due_.reset();
-  try_counts_.clear();
-  rests_until_ = {};
-}
-
-LogExtents FeedKeeper::FilesToRepair(LogExtents files) {
-  const bool is_first = !due_;
-  if (is_first) due_.emplace();
-  for (auto& source : files) {
-    std::erase_if(source.second, [&](const wire::LogExtent& extent) {
-      const FileKey key = KeyOf({source.first, extent});
-      if (is_first) due_->insert(key);
-      return !due_->contains(key);
-    });
-  }
-  return files;
+  return is_repaired_ ? std::optional(DigestOf(disks_)) : std::nullopt;
 }
 
 void FeedKeeper::Plan(FeedLogs logs) {
-  listing_ = false;
-  rests_until_ = loop_.now() + kRest;
-  // The files of a node that is just restarting would all seem short.
-  const bool repairs = repairing_ && logs.NarrowTo(disks_);
-  LogExtents sources = logs.draining;
-  if (repairs) {
-    sources.insert(logs.staying.begin(), logs.staying.end());
-    sources = FilesToRepair(std::move(sources));
-  }
-  const bool any_is_short = !PlanFeedHandover(sources, logs.staying).empty();
+  is_whole_ = is_whole_ && logs.NarrowTo(disks_);
+  LogExtents sources = is_whole_ ? logs.AllFiles() : logs.draining;
   for (auto& source : sources) {
     std::erase_if(source.second, [&](const wire::LogExtent& extent) {
-      const auto tries = try_counts_.find(KeyOf({source.first, extent}));
-      return tries != try_counts_.end() && tries->second >= kReplicaCount;
+      return damaged_.contains(KeyOf({source.first, extent}));
     });
   }
-  plan_ = any_is_short ? PlanFeedHandover(sources, logs.staying) : FeedCopies();
-  if (!plan_.empty()) return CopyMore();
-  try_counts_.clear();
-  if (any_is_short) rests_until_ = loop_.now() + kRestAfterGivingUp;
-  if (repairs) repairing_ = false;
+  plan_ = PlanFeedCopies(sources, logs).copies;
+  const Instant now = loop_.ExactNow();
+  const Duration took = now - *std::exchange(listing_since_, std::nullopt);
+  const bool is_idle = is_whole_ && plan_.empty();
+  rests_until_ =
+      now + (is_idle ? std::clamp(kIdleRestFactor * took, kIdleRestMin, kIdleRestMax) : kRest);
+  CopyMore();
 }
 
 void FeedKeeper::CopyMore() {
@@ -103,20 +91,22 @@ void FeedKeeper::CopyMore() {
         },
         kCopyTimeout);
   }
+  if (copying_.empty() && is_whole_) is_repaired_ = true;
 }
 
 void FeedKeeper::OnCopied(const std::string& node, const FeedCopy& copy, Code code,
                           std::string_view detail) {
   copying_.erase(node);
-  const bool is_refused = code == Code::kDamaged || code == Code::kTooLarge;
   if (code != Code::kOk) {
     spdlog::debug("{} did not copy a file of the change feed from {}: {}", node, copy.source,
                   detail);
   }
-  if (code == Code::kOk || code == Code::kExpired || is_refused) {
-    ++try_counts_[KeyOf(copy)];  // A node that is short of room may soon drop even a good copy.
-  } else {
+  if (code == Code::kDamaged) {
+    damaged_.insert(KeyOf(copy));
+    is_whole_ = false;
+  } else if (code != Code::kOk && code != Code::kExpired && code != Code::kTooLarge) {
     plan_[node].clear();
+    is_whole_ = false;
   }
   CopyMore();
 }

@@ -4,56 +4,76 @@
 
 #include "common/base/hash.h"
 #include "control/admin/console.h"
+#include "protocol/wire/log_coverage.h"
 
 namespace weir::control {
 namespace {
 
 using wire::LogExtent;
 
-// The positions that one node has of each stream.
-class Coverage {
- public:
-  void Add(LogExtent extent) {
-    std::map<Position, Position>& ends = streams_[extent.stream];
-    size_ += Missing(extent);
-    for (auto it = ends.upper_bound(extent.end); it != ends.begin(); it = ends.erase(it)) {
-      if ((--it)->second < extent.start) break;
-      extent.start = std::min(extent.start, it->first);
-      extent.end = std::max(extent.end, it->second);
-    }
-    ends[extent.start] = extent.end;
-  }
+// A little more than it takes on a disk.
+uint64_t RoomFor(const LogExtent& file) { return (file.end - file.start) * 65 / 64 + 8 * kKiB; }
 
-  uint64_t Missing(const LogExtent& extent) const {
-    uint64_t missing = extent.end - extent.start;
-    const auto stream = streams_.find(extent.stream);
-    if (stream == streams_.end()) return missing;
-    for (auto it = stream->second.lower_bound(extent.end); it != stream->second.begin();) {
-      if ((--it)->second <= extent.start) break;
-      missing -= std::min(extent.end, it->second) - std::max(extent.start, it->first);
-    }
-    return missing;
-  }
-
-  uint64_t size() const { return size_; }
-
- private:
-  std::map<log::StreamId, std::map<Position, Position>> streams_;
-  uint64_t size_ = 0;
+// A node that stays.
+struct Keeper {
+  wire::LogCoverage coverage;
+  uint64_t size = 0;  // Of its files.
+  uint64_t room = UINT64_MAX;
 };
+using Keepers = std::map<std::string, Keeper>;
 
-std::map<std::string, Coverage> CoverageOf(const LogExtents& files) {
-  std::map<std::string, Coverage> nodes;
-  for (const auto& [node, extents] : files) {
-    Coverage& coverage = nodes[node];
-    for (const LogExtent& extent : extents) coverage.Add(extent);
+Keepers KeepersOf(const FeedLogs& logs) {
+  Keepers keepers;
+  for (const auto& [node, files] : logs.staying) {
+    Keeper& keeper = keepers[node];
+    for (const LogExtent& file : files) {
+      keeper.coverage.Add(file);
+      keeper.size += file.end - file.start;
+    }
+    if (const auto excused = logs.excused.find(node); excused != logs.excused.end()) {
+      for (const LogExtent& extent : excused->second) keeper.coverage.Add(extent);
+    }
+    if (logs.room.contains(node)) keeper.room = logs.room.at(node);
   }
-  return nodes;
+  return keepers;
+}
+
+bool IsShort(const LogExtent& file, const Keepers& keepers) {
+  const auto covers = [&](const auto& one) { return one.second.coverage.Missing(file) == 0; };
+  return std::cmp_less(std::ranges::count_if(keepers, covers), wire::kReplicaCount);
+}
+
+Keepers::iterator ChooseKeeper(const LogExtent& file, Keepers& keepers) {
+  auto best = keepers.end();
+  std::pair<uint64_t, uint64_t> best_rank;
+  for (auto it = keepers.begin(); it != keepers.end(); ++it) {
+    const Keeper& keeper = it->second;
+    const std::pair rank(keeper.coverage.Missing(file), UINT64_MAX - keeper.size);
+    if (rank.first > 0 && keeper.room >= RoomFor(file) && rank > best_rank)
+      std::tie(best, best_rank) = std::pair(it, rank);
+  }
+  return best;
+}
+
+LogExtents FindBeyondRepair(const FeedLogs& logs) {
+  LogExtents files = logs.damaged;
+  if (files.empty()) return files;
+  wire::LogCoverage sound;
+  for (const LogExtents* group : {&logs.staying, &logs.draining, &logs.excused}) {
+    for (const auto& [node, extents] : *group) {
+      for (const LogExtent& extent : extents) sound.Add(extent);
+    }
+  }
+  for (auto& [node, extents] : files)
+    std::erase_if(extents, [&](const LogExtent& file) { return sound.Missing(file) == 0; });
+  std::erase_if(files, [](const auto& entry) { return entry.second.empty(); });
+  return files;
 }
 
 struct Listing {
   NodeClient& nodes;
   absl::AnyInvocable<void(FeedLogs)> done;
+  bool heeds_excuses = false;
   FeedLogs logs;
   size_t unanswered_count = 1;
 
@@ -72,6 +92,11 @@ void ListPages(const std::shared_ptr<Listing>& listing, const io::Endpoint& endp
       return listing->CountDown();
     }
     if (page.has_unstored) listing->logs.storing.insert(endpoint.node);
+    FeedLogs& logs = listing->logs;
+    for (const LogExtent& file : page.damaged.value) logs.damaged[endpoint.node].push_back(file);
+    if (listing->heeds_excuses)
+      std::ranges::copy(page.excused.value, std::back_inserter(logs.excused[endpoint.node]));
+    if (page.room.value) logs.room[endpoint.node] = *page.room.value;
     std::ranges::copy(page.extents, std::back_inserter(group[endpoint.node]));
     page.extents.empty() ? listing->CountDown() : ListPages(listing, endpoint, group, page.last);
   });
@@ -104,19 +129,22 @@ bool FeedLogs::NarrowTo(const FeedDisks& disks) {
 size_t FeedLogs::CountOwed(const std::string& node) const {
   const auto files = draining.find(node);
   if (files == draining.end()) return 1;
-  size_t count = storing.count(node);
-  const std::map<std::string, Coverage> others = CoverageOf(staying);
-  for (const LogExtent& extent : files->second) {
-    const size_t holder_count = std::ranges::count_if(
-        others, [&](const auto& other) { return other.second.Missing(extent) == 0; });
-    count += holder_count < wire::kReplicaCount ? 1 : 0;
-  }
-  return count;
+  const Keepers keepers = KeepersOf(*this);
+  return storing.count(node) + FindBeyondRepair(*this)[node].size() +
+         std::ranges::count_if(files->second,
+                               [&](const LogExtent& file) { return IsShort(file, keepers); });
+}
+
+LogExtents FeedLogs::AllFiles() const {
+  LogExtents files = draining;
+  files.insert(staying.begin(), staying.end());
+  return files;
 }
 
 void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& survey,
                   absl::AnyInvocable<void(FeedLogs)> done) {
-  const auto listing = std::make_shared<Listing>(Listing{nodes, std::move(done)});
+  const auto listing =
+      std::make_shared<Listing>(Listing{nodes, std::move(done), RepairsAlways(state)});
   FeedLogs& logs = listing->logs;
   for (const auto& [name, member] : state.members) {
     if (member.role != Role::kMemory || member.lost) continue;
@@ -140,42 +168,46 @@ FeedLogs ListFeedLogs(Console& console) {
   return *std::move(logs);
 }
 
-// Some files always seem short, so only the planner can say that a repair is over.
-size_t CountFeedRepairs(Console& console) {
-  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
-  if (console.state().feed_disks == DigestOf(disks)) return 0;
-  FeedLogs logs = ListFeedLogs(console);
-  if (!logs.NarrowTo(disks)) return SIZE_MAX;
-  LogExtents sources = logs.draining;
-  sources.insert(logs.staying.begin(), logs.staying.end());
+size_t FeedPlan::copy_count() const {
   size_t count = 0;
-  for (const auto& [node, copies] : PlanFeedHandover(sources, logs.staying)) count += copies.size();
+  for (const auto& [node, its_copies] : copies) count += its_copies.size();
   return count;
 }
 
-FeedCopies PlanFeedHandover(const LogExtents& sources, const LogExtents& staying) {
-  std::map<std::string, Coverage> nodes = CoverageOf(staying);
-  const auto choose = [&](const LogExtent& extent) {
-    size_t holder_count = 0;
-    auto best = nodes.end();
-    std::pair<uint64_t, uint64_t> best_rank;
-    for (auto it = nodes.begin(); it != nodes.end(); ++it) {
-      const std::pair rank(it->second.Missing(extent), UINT64_MAX - it->second.size());
-      holder_count += rank.first == 0 ? 1 : 0;
-      if (rank.first > 0 && rank > best_rank) std::tie(best, best_rank) = std::pair(it, rank);
-    }
-    return holder_count < wire::kReplicaCount ? best : nodes.end();
-  };
-  FeedCopies plan;
-  for (const auto& [source, extents] : sources) {
-    for (const LogExtent& extent : extents) {
-      for (auto node = choose(extent); node != nodes.end(); node = choose(extent)) {
-        node->second.Add(extent);
-        plan[node->first].push_back({source, extent});
+FeedPlan PlanFeedCopies(const LogExtents& sources, const FeedLogs& logs) {
+  Keepers keepers = KeepersOf(logs);
+  FeedPlan plan{.beyond_repair = FindBeyondRepair(logs)};
+  for (const auto& [source, files] : sources) {
+    for (const LogExtent& file : files) {
+      while (IsShort(file, keepers)) {
+        const auto chosen = ChooseKeeper(file, keepers);
+        if (chosen == keepers.end()) {
+          plan.without_room[source].push_back(file);
+          break;
+        }
+        auto& [node, keeper] = *chosen;
+        keeper.coverage.Add(file);
+        keeper.size += file.end - file.start;
+        keeper.room -= RoomFor(file);
+        plan.copies[node].push_back({source, file});
       }
     }
   }
   return plan;
+}
+
+std::optional<FeedPlan> FindFeedRepairs(Console& console) {
+  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
+  if (!RepairsAlways(console.state()) && console.state().feed_disks == DigestOf(disks))
+    return FeedPlan{};
+  FeedLogs logs = ListFeedLogs(console);
+  if (!logs.NarrowTo(disks)) return std::nullopt;
+  return PlanFeedCopies(logs.AllFiles(), logs);
+}
+
+size_t CountFeedRepairs(Console& console) {
+  const std::optional<FeedPlan> plan = FindFeedRepairs(console);
+  return plan ? plan->copy_count() : SIZE_MAX;
 }
 
 }  // namespace weir::control

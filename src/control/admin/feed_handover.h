@@ -13,6 +13,11 @@ using FeedDisks = std::map<std::string, uint64_t>;
 
 // Of the memory nodes that answer, are not lost, and have no trouble with theirs.
 FeedDisks FindFeedDisks(const ClusterState& state, const Survey& survey);
+// Nodes of 0.4.1 excuse nothing, so their newest and oldest files always seem short. Until all know
+// better, the log is repaired only once after each change of the disks.
+inline bool RepairsAlways(const ClusterState& state) {
+  return state.record && state.record->level >= 3;
+}
 // As in ClusterState::feed_disks.
 std::string DigestOf(const FeedDisks& disks);
 
@@ -20,9 +25,14 @@ std::string DigestOf(const FeedDisks& disks);
 struct FeedLogs {
   LogExtents staying;
   LogExtents draining;
+  // These three are as in wire::ListLogFiles.
+  LogExtents damaged;
+  LogExtents excused;
+  std::map<std::string, uint64_t> room;
   std::set<std::string> silent;
   std::set<std::string> storing;  // More of their files are about to be written.
 
+  LogExtents AllFiles() const;
   // How many files of a draining node have yet to be handed over. At least 1 if that is not known.
   size_t CountOwed(const std::string& node) const;
   // Leaves out the nodes that stay but have none of these disks. False if one that has is silent.
@@ -35,9 +45,6 @@ void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& su
 
 class Console;
 FeedLogs ListFeedLogs(Console& console);
-// How many copies of files the planner has yet to make since the disks last changed. SIZE_MAX if
-// that is not known.
-size_t CountFeedRepairs(Console& console);
 
 struct FeedCopy {
   std::string source;
@@ -48,8 +55,21 @@ struct FeedCopy {
 // By the node that is to make them.
 using FeedCopies = std::map<std::string, std::vector<FeedCopy>>;
 
-// Gives each file of the `sources` to as many `staying` nodes as it takes for three to cover it:
-// to those that have least of it, and then least in all.
-FeedCopies PlanFeedHandover(const LogExtents& sources, const LogExtents& staying);
+struct FeedPlan {
+  FeedCopies copies;
+  // The files that those leave short. The others have no sound copy of some part.
+  LogExtents without_room;
+  LogExtents beyond_repair;
+
+  size_t copy_count() const;
+};
+
+// Gives each file of the `sources` to as many staying nodes as it takes for three to cover it or be
+// excused: to those that have least of it, and then least in all.
+FeedPlan PlanFeedCopies(const LogExtents& sources, const FeedLogs& logs);
+// What the planner has yet to do. Nothing if that is not known.
+std::optional<FeedPlan> FindFeedRepairs(Console& console);
+// Its copies, or SIZE_MAX.
+size_t CountFeedRepairs(Console& console);
 
 }  // namespace weir::control

@@ -5,13 +5,17 @@
 namespace weir::control {
 namespace {
 
+FeedCopies Copies(const LogExtents& sources, const LogExtents& staying) {
+  return PlanFeedCopies(sources, {.staying = staying}).copies;
+}
+
 TEST(FeedHandoverTest, AFileGoesToTheNodeThatHasLeastOfIt) {
   const wire::LogExtent file{1, 100, 200};
   const LogExtents others = {{"a", {{1, 0, 300}}},
                              {"b", {{1, 150, 300}}},
                              {"c", {{1, 0, 100}, {2, 0, 9000}}},
                              {"d", {file}}};
-  EXPECT_EQ(PlanFeedHandover({{"z", {file}}}, others), (FeedCopies{{"c", {{"z", file}}}}));
+  EXPECT_EQ(Copies({{"z", {file}}}, others), (FeedCopies{{"c", {{"z", file}}}}));
 }
 
 TEST(FeedHandoverTest, OneThatThreeNodesCoverInOtherPiecesIsNotCopied) {
@@ -21,8 +25,8 @@ TEST(FeedHandoverTest, OneThatThreeNodesCoverInOtherPiecesIsNotCopied) {
                              {"d", {}}};
   const wire::LogExtent covered{1, 100, 200};
   const wire::LogExtent longer{1, 100, 201};
-  EXPECT_EQ(PlanFeedHandover({{"z", {covered}}}, others), FeedCopies());
-  EXPECT_EQ(PlanFeedHandover({{"z", {longer}}}, others), (FeedCopies{{"d", {{"z", longer}}}}));
+  EXPECT_EQ(Copies({{"z", {covered}}}, others), FeedCopies());
+  EXPECT_EQ(Copies({{"z", {longer}}}, others), (FeedCopies{{"d", {{"z", longer}}}}));
 
   const FeedLogs logs{.staying = others, .draining = {{"y", {covered}}, {"z", {covered, longer}}}};
   EXPECT_EQ(logs.CountOwed("y"), 0);
@@ -32,7 +36,29 @@ TEST(FeedHandoverTest, OneThatThreeNodesCoverInOtherPiecesIsNotCopied) {
 
 TEST(FeedHandoverTest, FilesAreSpreadEvenly) {
   const LogExtents empty = {{"a", {}}, {"b", {}}, {"c", {}}, {"d", {}}, {"e", {}}, {"f", {}}};
-  EXPECT_EQ(PlanFeedHandover({{"z", {{1, 0, 10}, {2, 0, 10}}}}, empty).size(), 6);
+  EXPECT_EQ(Copies({{"z", {{1, 0, 10}, {2, 0, 10}}}}, empty).size(), 6);
+}
+
+TEST(FeedHandoverTest, OnlyWhatANodeNeitherHasNorIsExcusedFromIsCopied) {
+  const wire::LogExtent skipped{1, 100, 200};
+  const std::vector<wire::LogExtent> files = {{1, 0, 100}, skipped, {1, 200, 300}};
+  const FeedLogs logs{.staying = {{"a", files}, {"b", files}, {"c", {}}},
+                      .excused = {{"c", {{1, 0, 100}, {1, 200, wire::FeedPlace::kSealed}}}}};
+  EXPECT_EQ(PlanFeedCopies(logs.AllFiles(), logs).copies, (FeedCopies{{"c", {{"a", skipped}}}}));
+}
+
+TEST(FeedHandoverTest, FilesThatStayShortAreNamed) {
+  const wire::LogExtent file{1, 100, 200};
+  const wire::LogExtent lost{1, 150, 300};
+  FeedLogs logs{.staying = {{"a", {file}}, {"b", {}}, {"c", {}}, {"d", {}}},
+                .draining = {{"z", {}}},
+                .damaged = {{"b", {file}}, {"z", {lost}}},
+                .room = {{"b", 99}, {"c", 99}}};
+  const FeedPlan plan = PlanFeedCopies(logs.AllFiles(), logs);
+  EXPECT_EQ(plan.copies, (FeedCopies{{"d", {{"a", file}}}}));
+  EXPECT_EQ(plan.without_room, (LogExtents{{"a", {file}}}));
+  EXPECT_EQ(plan.beyond_repair, (LogExtents{{"z", {lost}}}));
+  EXPECT_EQ(logs.CountOwed("z"), 1);
 }
 
 }  // namespace

@@ -62,12 +62,38 @@ void AddOwedFeedLogs(Console& console, ClusterStatus& status) {
   }
 }
 
+// Such as "2 on memory-0, 1 on memory-3".
+std::string CountByNode(const LogExtents& files) {
+  std::string text;
+  for (const auto& [node, extents] : files)
+    text += fmt::format("{}{} on {}", text.empty() ? "" : ", ", extents.size(), node);
+  return text;
+}
+
 void AddFeedRepair(Console& console, ClusterStatus& status) {
-  if (!status.complete() || CountFeedRepairs(console) == 0) return;
-  status.repairs_feed = true;
-  status.problems.push_back(
-      {"the memory nodes' disks have changed, and the change feed's log is still being copied",
-       "wait for that before you stop a memory node; if it lasts, see that they reach each other"});
+  if (!status.complete()) return;
+  const std::optional<FeedPlan> plan = FindFeedRepairs(console);
+  if (!plan || !plan->copies.empty()) {
+    status.repairs_feed = true;
+    status.problems.push_back(
+        {"some of the change feed's log has too few copies, and is being copied",
+         "wait for that before you stop a memory node; if it lasts, see that they reach each "
+         "other"});
+  }
+  if (plan && !plan->without_room.empty()) {
+    status.problems.push_back(
+        {"files of the change feed's log have too few copies, and no other node has room for "
+         "them: " +
+             CountByNode(plan->without_room),
+         "add disk or a memory node, or lower --feed-retention"});
+  }
+  if (plan && !plan->beyond_repair.empty()) {
+    status.problems.push_back(
+        {"files of the change feed's log are damaged, and have no sound copy: " +
+             CountByNode(plan->beyond_repair),
+         "a reader that is so far behind may have to copy the store again; the files go when "
+         "--feed-retention is over"});
+  }
 }
 
 }  // namespace

@@ -171,14 +171,19 @@ struct LogExtent {
   bool operator==(const LogExtent&) const = default;
 };
 
-// The rest is for `weir node drain`. This one gives a page of the files, and none at their end.
+// The rest keeps three copies of the log. This one gives a page of the files that are not known to
+// be damaged, and none at their end.
 struct ListLogFiles {
   static constexpr ReplicaCall kType = ReplicaCall::kListLogFiles;
   struct Reply {
     std::vector<LogExtent> extents;
     uint64_t last = 0;
     bool has_unstored = false;  // More are about to be written.
-    WEIR_FIELDS(extents, last, has_unstored)
+    Since<14, std::vector<LogExtent>, IfUnknown::kOmit> damaged;
+    // What the node needs no copy of: it will write that itself, or has removed it on purpose.
+    Since<14, std::vector<LogExtent>, IfUnknown::kOmit> excused;
+    Since<14, std::optional<uint64_t>, IfUnknown::kOmit> room;  // For more files, if it is limited.
+    WEIR_FIELDS(extents, last, has_unstored, damaged, excused, room)
   };
 
   uint64_t after = 0;  // The `last` of the page before.

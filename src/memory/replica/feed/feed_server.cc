@@ -1,5 +1,7 @@
 #include "memory/replica/feed/feed_server.h"
 
+#include <cmath>
+
 #include "common/base/counter.h"
 #include "memory/replica/replica.h"
 
@@ -18,6 +20,12 @@ Code CodeOf(const absl::Status& failure, bool is_up_to_date) {
   return lacks && is_up_to_date ? Code::kExpired : Code::kRetry;
 }
 
+std::optional<uint64_t> RoomOf(const Node& node) {
+  const double room = node.disk_for_puts - static_cast<double>(node.log_archive.disk_bytes());
+  if (std::isinf(room) && room > 0) return std::nullopt;
+  return static_cast<uint64_t>(std::max(room, 0.0));
+}
+
 }  // namespace
 
 FeedServer::FeedServer(JobContext& context, rpc::Server& server, ReadGate& gate)
@@ -27,7 +35,9 @@ FeedServer::FeedServer(JobContext& context, rpc::Server& server, ReadGate& gate)
   server.Handle<wire::CopyLogFile>(serve);
   server.Handle<wire::FetchLogFile>(serve);
   server.Handle<wire::ListLogFiles>([this](rpc::ReplyTo to, const wire::ListLogFiles& request) {
-    server_.Reply(to, context_.node.log_archive.List(request.after));
+    wire::ListLogFiles::Reply page = context_.node.log_archive.List(request.after);
+    page.room.value = RoomOf(context_.node);
+    server_.Reply(to, page);
   });
 }
 
@@ -63,27 +73,28 @@ void FeedServer::Serve(rpc::ReplyTo to, const wire::ReadLog& request) {
 
 void FeedServer::Serve(rpc::ReplyTo to, const wire::CopyLogFile& request) {
   LogArchive& archive = context_.node.log_archive;
-  const LogFile file{request.extent};
+  LogFile file{request.extent};
   if (file.start >= file.end) return server_.Fail(to, Code::kInvalid, "the file is empty");
-  if (static_cast<double>(archive.disk_bytes() + file.size()) > context_.node.disk_for_puts) {
+  if (file.size() > RoomOf(context_.node).value_or(UINT64_MAX)) {
     return server_.Fail(to, Code::kTooLarge, "the disk has no room for it");
   }
   // Or else the nodes would keep giving each other what they have just removed.
   if (context_.node.refuses_feed_files) return server_.Fail(to, Code::kBusy, "it is amid a purge");
   const std::optional<LogArchive::PieceId> piece = archive.BeginCopy(file);
   if (!piece) return server_.Fail(to, Code::kBusy, "it has been told to copy that file before");
-  copies_.try_emplace(
-      *piece, context_, request, *piece, [this, to, piece](Code code, std::string_view detail) {
-        code == Code::kOk ? server_.Reply(to, rpc::Done{}) : server_.Fail(to, code, detail);
-        copies_.erase(*piece);
-      });
+  copies_.try_emplace(*piece, context_, request, file, *piece,
+                      [this, to, piece](Code code, std::string_view detail) {
+                        code == Code::kOk ? server_.Reply(to, rpc::Done{})
+                                          : server_.Fail(to, code, detail);
+                        copies_.erase(*piece);
+                      });
 }
 
 void FeedServer::Serve(rpc::ReplyTo to, const wire::FetchLogFile& request) {
   context_.offloader.Run(
       context_.node.environment.readers,
-      [&disk = context_.node.files_disk, request] {
-        return LogFile{request.extent}.ReadSectors(disk, request.first_sector);
+      [&archive = context_.node.log_archive, request] {
+        return archive.ReadSectors({request.extent}, request.first_sector);
       },
       [this, to](const absl::StatusOr<io::SectorBuffer>& sectors) {
         if (sectors.ok()) return gate_.Reply(to, wire::FetchLogFile::Reply{sectors->view()});

@@ -1,6 +1,9 @@
 #include "memory/replica/feed/log_archive.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/base/check.h"
+#include "common/base/counter.h"
 
 namespace weir::replica {
 namespace {
@@ -10,6 +13,10 @@ constexpr size_t kSpanSizeMax = 32 * kKiB;
 // A reader that returns at the last moment needs some time to reach every stream.
 constexpr uint64_t kGraceShare = 8;
 constexpr size_t kListedCountMax = 2048;
+constexpr size_t kGivenUpStreamCountMax = 32'768;
+
+Counter damaged_files("weir_feed_log_damaged_files_total",
+                      "Files of the change feed's log that were found damaged or missing");
 
 }  // namespace
 
@@ -39,7 +46,48 @@ void LogArchive::Erase(PieceId id) {
   by_start_.erase({piece.file.stream, piece.file.start, id});
   unstored_.erase({piece.range, id});
   closed_.erase(id);
+  damaged_.erase(id);
   pieces_.erase(id);
+}
+
+void LogArchive::GiveUp(PieceId id) {
+  if (given_up_.stream_count() == kGivenUpStreamCountMax) given_up_ = {};
+  // A damaged file's positions must stay missing, should its replacement be damaged too.
+  if (!damaged_.contains(id)) given_up_.Add(pieces_.at(id).file);
+  Erase(id);
+}
+
+std::optional<LogArchive::PieceId> LogArchive::FindNamed(const LogFile& file) const {
+  const auto end = by_start_.upper_bound({file.stream, file.start, UINT64_MAX});
+  for (auto it = by_start_.lower_bound({file.stream, file.start, 0}); it != end; ++it) {
+    if (pieces_.at(std::get<2>(*it)).file == file) return std::get<2>(*it);
+  }
+  return std::nullopt;
+}
+
+void LogArchive::NoteFailure(const LogFile& file, const absl::Status& status) {
+  if (!absl::IsDataLoss(status) && !absl::IsNotFound(status)) return;
+  const std::lock_guard lock(mutex_);
+  const std::optional<PieceId> id = FindNamed(file);
+  if (!id || pieces_.at(*id).phase != Phase::kStored || !damaged_.insert(*id).second) return;
+  damaged_files.Add();
+  spdlog::warn("a file of the change feed no longer counts as a copy: {}",
+               std::string(status.message()));
+  DropReplaced(file.stream);
+}
+
+void LogArchive::DropReplaced(log::StreamId stream) {
+  if (damaged_.empty()) return;
+  wire::LogCoverage sound;
+  for (auto it = by_start_.lower_bound({stream, 0, 0});
+       it != by_start_.end() && std::get<0>(*it) == stream; ++it) {
+    const Piece& piece = pieces_.at(std::get<2>(*it));
+    if (piece.phase == Phase::kStored && !damaged_.contains(std::get<2>(*it)))
+      sound.Add(piece.file);
+  }
+  for (const PieceId id : damaged_) {
+    if (Piece& piece = pieces_.at(id); sound.Missing(piece.file) == 0) SetDue(id, piece, 0);
+  }
 }
 
 void LogArchive::SetDue(PieceId id, Piece& piece, UnixMs due) {
@@ -82,7 +130,7 @@ void LogArchive::Drop(log::StreamId stream, Position from) {
        it != by_start_.end() && std::get<0>(*it) == stream;) {
     const PieceId id = std::get<2>(*it++);
     Piece& piece = pieces_.at(id);
-    piece.phase == Phase::kClosed ? Erase(id) : SetDue(id, piece, 0);
+    piece.phase == Phase::kClosed ? GiveUp(id) : SetDue(id, piece, 0);
   }
 }
 
@@ -100,6 +148,7 @@ absl::StatusOr<LogFile> LogArchive::Find(const wire::FeedPlace& place, size_t si
                                          std::vector<LogSpan>& spans) {
   const std::lock_guard lock(mutex_);
   bool may_come = false;
+  std::optional<LogFile> damaged;
   for (auto it =
            std::reverse_iterator(by_start_.upper_bound({place.stream, place.position, UINT64_MAX}));
        it != by_start_.rend() && std::get<0>(*it) == place.stream; ++it) {
@@ -107,6 +156,10 @@ absl::StatusOr<LogFile> LogArchive::Find(const wire::FeedPlace& place, size_t si
     may_come = may_come || piece.phase == Phase::kOpen;
     if (piece.file.end <= place.position || (piece.phase != Phase::kStored && piece.spans.empty()))
       continue;
+    if (damaged_.contains(std::get<2>(*it))) {
+      damaged = piece.file;
+      continue;
+    }
     if (!piece.spans.empty()) {
       spans.assign(
           std::prev(std::ranges::upper_bound(piece.spans, place.position, {}, &LogSpan::start)),
@@ -114,6 +167,7 @@ absl::StatusOr<LogFile> LogArchive::Find(const wire::FeedPlace& place, size_t si
     }
     return piece.file;
   }
+  if (damaged) return *damaged;
   return may_come ? absl::UnavailableError("its copy has not come that far")
                   : absl::NotFoundError("it does not keep that part of the log");
 }
@@ -129,6 +183,7 @@ absl::StatusOr<Changes> LogArchive::Read(const wire::ReadFeed& read) {
     return FindChanges(read, runs);
   }
   const absl::StatusOr<std::string> records = file->Read(disk_, read.from.position, size);
+  NoteFailure(*file, records.status());
   WEIR_TRY(records.status());
   const std::string_view run = *records;
   return FindChanges(read, {&run, 1});
@@ -159,7 +214,7 @@ absl::Status LogArchive::Purge(const Bounds& keys, const std::vector<PieceId>& e
     if (found == pieces_.end() || named.Intersect(keys).empty()) continue;
     Piece& piece = found->second;
     if (piece.phase == Phase::kClosed) {
-      Erase(id);
+      GiveUp(id);
     } else if (piece.phase == Phase::kStored) {
       piece.phase = Phase::kRemoving;
       SetDue(id, piece, 0);
@@ -175,22 +230,54 @@ absl::Status LogArchive::Purge(const Bounds& keys, const std::vector<PieceId>& e
 wire::ListLogFiles::Reply LogArchive::List(PieceId after) {
   const std::lock_guard lock(mutex_);
   wire::ListLogFiles::Reply page{.has_unstored = !unstored_.empty()};
+  std::vector<wire::LogExtent>& excused = page.excused.value;
   for (auto it = pieces_.upper_bound(after);
        it != pieces_.end() && page.extents.size() < kListedCountMax; ++it) {
-    if (it->second.phase == Phase::kStored) page.extents.push_back(it->second.file);
-    page.last = it->first;
+    const auto& [id, piece] = *it;
+    if (piece.phase == Phase::kStored) {
+      (damaged_.contains(id) ? page.damaged.value : page.extents).push_back(piece.file);
+    } else if (piece.phase == Phase::kOpen) {
+      excused.push_back({piece.file.stream, piece.file.start, wire::FeedPlace::kSealed});
+    } else if (piece.phase == Phase::kRemoving || unstored_.contains({piece.range, id})) {
+      excused.push_back(piece.file);
+    }
+    page.last = id;
   }
+  // They come last, so that they include what has gone since the listing began.
+  if (page.extents.empty()) std::ranges::copy(given_up_.Extents(), std::back_inserter(excused));
   return page;
 }
 
-std::optional<LogArchive::PieceId> LogArchive::BeginCopy(const LogFile& file) {
+absl::StatusOr<io::SectorBuffer> LogArchive::ReadSectors(const LogFile& file, uint64_t first) {
+  absl::StatusOr<io::SectorBuffer> sectors = file.ReadSectors(disk_, first);
+  NoteFailure(file, sectors.status());
+  return sectors;
+}
+
+uint64_t LogArchive::ScrubNext() {
+  std::unique_lock lock(mutex_);
+  const auto next =
+      std::find_if(pieces_.lower_bound(scrubbed_to_.first), pieces_.end(),
+                   [](const auto& one) { return one.second.phase == Phase::kStored; });
+  if (next == pieces_.end()) {
+    scrubbed_to_ = {};
+    return 0;
+  }
+  const PieceId id = next->first;
+  const LogFile file = next->second.file;
+  const uint64_t first = id == scrubbed_to_.first ? scrubbed_to_.second : 0;
+  lock.unlock();
+  const absl::StatusOr<io::SectorBuffer> sectors = ReadSectors(file, first);
+  const uint64_t size = sectors.ok() ? sectors->size() : 0;
+  lock.lock();
+  scrubbed_to_ = {size > 0 ? id : id + 1, size > 0 ? first + size / io::kSectorSize : 0};
+  return size;
+}
+
+std::optional<LogArchive::PieceId> LogArchive::BeginCopy(LogFile& file) {
   const std::lock_guard lock(mutex_);
-  const auto is_same = [&](const auto& entry) {
-    return pieces_.at(std::get<2>(entry)).file == file;
-  };
-  if (std::any_of(by_start_.lower_bound({file.stream, file.start, 0}),
-                  by_start_.upper_bound({file.stream, file.start, UINT64_MAX}), is_same)) {
-    return std::nullopt;
+  for (; const std::optional<PieceId> same = FindNamed(file); ++file.kept_until) {
+    if (!damaged_.contains(*same)) return std::nullopt;
   }
   disk_bytes_ += file.size();
   return Add({.file = file, .phase = Phase::kWriting, .due = file.kept_until});
@@ -217,6 +304,7 @@ void LogArchive::EndWrite(PieceId id, bool stored) {
   piece.keys = {};
   unstored_.erase({piece.range, id});
   SetDue(id, piece, piece.due);
+  DropReplaced(piece.file.stream);
 }
 
 std::optional<std::pair<LogArchive::PieceId, LogFile>> LogArchive::TakeOldest(UnixMs time) {
@@ -236,7 +324,7 @@ absl::Status LogArchive::Remove(PieceId id) {
   absl::Status status = disk_.RemoveLarge(name);
   lock.lock();
   if (status.ok() || absl::IsNotFound(status)) {
-    Erase(id);
+    GiveUp(id);
     return absl::OkStatus();
   }
   // Only a purge or a lack of room tries again.

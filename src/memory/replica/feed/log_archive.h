@@ -7,6 +7,7 @@
 
 #include "memory/replica/feed/changes.h"
 #include "memory/replica/feed/log_file.h"
+#include "protocol/wire/log_coverage.h"
 
 namespace weir::replica {
 
@@ -18,6 +19,9 @@ namespace weir::replica {
 //   open (a LogRecorder adds to it) -> closed (in the pool) -> stored (in a LogFile) -> removed
 //
 // LogArchiver takes the last two steps. Pieces may overlap after a restart.
+//
+// A file that any read finds damaged no longer counts as a copy. It stays until others replace it,
+// since its sound sectors may be the last.
 class LogArchive {
  public:
   // Rises with each piece that is begun.
@@ -56,8 +60,13 @@ class LogArchive {
   absl::Status Purge(const Bounds& keys, const std::vector<PieceId>& ended);
 
   wire::ListLogFiles::Reply List(PieceId after);
-  // For a peer's file. EndWrite() must follow. Nothing if the node has it, or is getting it.
-  std::optional<PieceId> BeginCopy(const LogFile& file);
+  // As in LogFile. It blocks.
+  absl::StatusOr<io::SectorBuffer> ReadSectors(const LogFile& file, uint64_t first);
+  // Reads about a MiB, going round all files, and returns how much. It blocks.
+  uint64_t ScrubNext();
+  // For a peer's file, which it gives the name to write it under. EndWrite() must follow. Nothing
+  // if the node has it, or is getting it.
+  std::optional<PieceId> BeginCopy(LogFile& file);
 
   // For LogArchiver. A piece that was taken must be passed to EndWrite() or Remove().
   std::optional<Unwritten> TakeUnwritten(UnixMs now);
@@ -85,6 +94,11 @@ class LogArchive {
 
   PieceId Add(Piece piece);
   void Erase(PieceId id);
+  // Erases one that is not to be copied back.
+  void GiveUp(PieceId id);
+  std::optional<PieceId> FindNamed(const LogFile& file) const;
+  void NoteFailure(const LogFile& file, const absl::Status& status);
+  void DropReplaced(log::StreamId stream);
   void SetDue(PieceId id, Piece& piece, UnixMs due);
   // Fills in the spans if it is in memory.
   absl::StatusOr<LogFile> Find(const wire::FeedPlace& place, size_t size,
@@ -99,6 +113,9 @@ class LogArchive {
   std::set<std::pair<RangeId, PieceId>> unstored_;  // Closed, or being written.
   std::set<PieceId> closed_;
   std::set<std::pair<UnixMs, PieceId>> stored_;
+  std::set<PieceId> damaged_;
+  wire::LogCoverage given_up_;                // Forgetting it only costs needless copies.
+  std::pair<PieceId, uint64_t> scrubbed_to_;  // With a sector.
 };
 
 }  // namespace weir::replica

@@ -72,6 +72,31 @@ TEST_F(LogArchiveTest, FindsRecordsOfAnySizeInMemoryAndAfterARestart) {
   EXPECT_EQ(Read(end_), "NOT_FOUND");
 }
 
+TEST_F(LogArchiveTest, ExcusesWhatItWillWriteOrHasRemovedButNoFileThatItLost) {
+  Put("old", "v");
+  const LogFile old = Store();
+  Put("lost", "v");
+  const LogFile lost = Store();
+  ASSERT_TRUE(archive_->Remove(archive_->TakeOldest(old.kept_until).value().first).ok());
+  ASSERT_TRUE(disk_.Remove(lost.name()).ok());
+  EXPECT_THAT(archive_->List(0).extents, testing::ElementsAre(lost));
+
+  archive_->ScrubNext();
+  const wire::ListLogFiles::Reply page = archive_->List(0);
+  EXPECT_THAT(page.extents, testing::IsEmpty());
+  EXPECT_THAT(page.damaged.value, testing::ElementsAre(lost));
+  EXPECT_THAT(page.excused.value,
+              testing::ElementsAre(wire::LogExtent{kStream, end_, wire::FeedPlace::kSealed},
+                                   wire::LogExtent{kStream, old.start, old.end}));
+
+  LogFile copy = lost;
+  const LogArchive::PieceId piece = archive_->BeginCopy(copy).value();
+  EXPECT_NE(copy.name(), lost.name());
+  EXPECT_FALSE(archive_->TakeOldest(0));
+  archive_->EndWrite(piece, /*stored=*/true);
+  EXPECT_EQ(archive_->TakeOldest(0).value().second, lost);
+}
+
 TEST_F(LogArchiveTest, AValueNeverPassesForARecord) {
   const Position inside = end_ + RecordAt(end_, "k", "").size();
   Put("k", RecordAt(inside, "other", "v"));

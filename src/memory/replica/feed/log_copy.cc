@@ -6,13 +6,13 @@ namespace weir::replica {
 
 using rpc::Code;
 
-LogCopy::LogCopy(JobContext& context, wire::CopyLogFile request, LogArchive::PieceId piece,
-                 Done done)
+LogCopy::LogCopy(JobContext& context, wire::CopyLogFile request, const LogFile& file,
+                 LogArchive::PieceId piece, Done done)
     : context_(context),
       request_(std::move(request)),
       piece_(piece),
       done_(std::move(done)),
-      draft_(context.node.files_disk, {request_.extent}),
+      draft_(context.node.files_disk, file),
       next_step_(context) {
   context_.node.imports.Begin(/*cleaned_by=*/0);  // It may bring back what a purge has removed.
   Fetch();

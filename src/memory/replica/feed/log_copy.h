@@ -10,8 +10,9 @@ class LogCopy {
   // Never runs inside the constructor, and may destroy the copy.
   using Done = absl::AnyInvocable<void(rpc::Code, std::string_view detail)>;
 
-  // `piece` is from LogArchive::BeginCopy().
-  LogCopy(JobContext& context, wire::CopyLogFile request, LogArchive::PieceId piece, Done done);
+  // `file` and `piece` are from LogArchive::BeginCopy().
+  LogCopy(JobContext& context, wire::CopyLogFile request, const LogFile& file,
+          LogArchive::PieceId piece, Done done);
 
  private:
   void Fetch();

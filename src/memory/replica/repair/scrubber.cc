@@ -24,6 +24,7 @@ Scrubber::Scrubber(JobContext& context) : context_(context), next_step_(context)
 
 void Scrubber::Step() {
   due_ = context_.loop.now();
+  if (archive_lag_ > 0) return StepArchive();
   const bool save_place = due_ >= next_save_;
   if (save_place) next_save_ = due_ + kSavePeriod;
   context_.gate.Pass(DiskGate::kMerge, [this, save_place] {
@@ -43,8 +44,27 @@ void Scrubber::OnStepped(const store::Engine::Scrubbed& scrubbed) {
     if (scrubbed.checkpoint_damaged) replica.SaveAgain();
     if (Contents* contents = replica.contents()) replica.FlushTo(contents->applied());
   }
-  const double share = static_cast<double>(std::max(scrubbed.bytes, kStepSizeMin)) /
-                       static_cast<double>(std::max(node.engine->disk_bytes(), kPassSizeMin));
+  Rest(scrubbed.bytes, /*of_archive=*/false);
+}
+
+void Scrubber::StepArchive() {
+  context_.gate.Pass(DiskGate::kMerge, [this] {
+    context_.offloader.Run(
+        context_.node.environment.mergers,
+        [&archive = context_.node.log_archive] { return archive.ScrubNext(); },
+        [this](uint64_t size) { Rest(size, /*of_archive=*/true); });
+  });
+}
+
+void Scrubber::Rest(uint64_t size, bool of_archive) {
+  const Node& node = context_.node;
+  const auto read = static_cast<double>(std::max(size, kStepSizeMin));
+  const auto engine = static_cast<double>(std::max(node.engine->disk_bytes(), kPassSizeMin));
+  const auto archive = static_cast<double>(node.log_archive.disk_bytes());
+  archive_lag_ = archive == 0
+                     ? 0
+                     : archive_lag_ + (of_archive ? -std::min(read / archive, 1.0) : read / engine);
+  const double share = read / (engine + archive);
   const auto pause =
       std::chrono::duration_cast<Duration>(node.options.scrub_period * std::min(share, 1.0));
   next_step_.After(due_ + pause - context_.loop.now(), [this] { Step(); });
