@@ -13,6 +13,7 @@ import pytest
 
 from admin import (call_etcd, everything, fill_four_ranges, owners, post_to_etcd, starts, write,
                    writer)
+from closures import up_on_trust
 from cluster import weir
 from preload import preload
 from waiting import wait_until
@@ -79,7 +80,7 @@ def test_etcd_forgets_splits_and_a_replacement(new_cluster, tmp_path, fate, rest
     if restart_all:
         cluster.down()
         replace_etcd(cluster, tmp_path / "etcd")
-        cluster.up()
+        assert up_on_trust(cluster)
     else:
         with writer(cluster.redis(0)) as acknowledged:
             replace_etcd(cluster, tmp_path / "etcd")

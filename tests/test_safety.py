@@ -75,6 +75,7 @@ def secured(tmp_path_factory):
         credentials = {"secret_file": made.file(SECRET), "password_file": made.file(PASSWORD)}
         for role, name in [("compute", "c"), *(("memory", f"m{i}") for i in range(3))]:
             made.spawn(WEIR, *made.node_words(role, name, etcd_timeout="60s", **credentials))
+        wait_until(lambda: made.admin("init").returncode == 0)
         status = ("status", "--json", "--secret-file", made.file(SECRET))
         wait_until(lambda: '"healthy":true' in made.admin(*status).stdout)
         made.nodes = json.loads(made.admin(*status).stdout)["nodes"]
