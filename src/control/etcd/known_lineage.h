@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <mutex>
 
 #include "common/io/security/peer_check.h"
