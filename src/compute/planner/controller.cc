@@ -61,8 +61,8 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
       etcd_(access.etcd_endpoints),
       mirror_(
           access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); },
-          [this](const std::string& node, const JournalPoint& mark) {
-            directory_.seen_marks().Note(node, mark);
+          [this](const std::string& node, const Beginning& process, uint64_t durable_end) {
+            directory_.seen_marks().NoteMark(node, process, durable_end);
           }) {
   directory_.isolation().HearEtcd(membership_.renewal_began());
   mirror_.Start();

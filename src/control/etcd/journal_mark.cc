@@ -67,6 +67,7 @@ std::string JournalMark::ToJson() const {
   if (token != 0) mark["token"] = IdText(token);
   if (pair_id != 0) mark["pair"] = IdText(pair_id);
   if (doubt != 0) mark["doubt"] = doubt;
+  if (boot_id != 0) mark.update({{"boot", IdText(boot_id)}, {"began_at", began_at}});
   if (raft_lead) mark["raft_lead"] = *raft_lead;
   for (const Former& former : formers) {
     std::vector<std::string> outdated;
@@ -92,6 +93,8 @@ absl::StatusOr<JournalMark> JournalMark::Parse(const std::string& key,
                      ParseId(mark.value("pair", "")),
                      mark.value("run", uint64_t{0})};
   parsed.doubt = mark.value("doubt", uint32_t{0});
+  parsed.boot_id = ParseId(mark.value("boot", ""));
+  parsed.began_at = mark.value("began_at", uint64_t{0});
   if (mark.contains("raft_lead")) parsed.raft_lead = mark.at("raft_lead").get<int64_t>();
   for (const nlohmann::json& entry : mark.value("formers", nlohmann::json::array())) {
     Former& former = parsed.formers.emplace_back(

@@ -35,6 +35,9 @@ struct JournalMark {
   uint32_t doubt = 0;           // The latest that the folders have had: see wire::Continuity.
   // etcd's Raft index exceeded its revision by at least this much before the mark was written.
   std::optional<int64_t> raft_lead;
+  // Of the process that wrote it, as in Beginning; 0 if absent.
+  uint64_t boot_id = 0;
+  uint64_t began_at = 0;
 
   // Whether it says anything of these folders.
   bool Names(uint64_t folders_pair_id) const;

@@ -114,7 +114,7 @@ void Mirror::PassOnMarks(const std::vector<Etcd::Entry>& entries) {
     const absl::StatusOr<JournalMark> mark = JournalMark::Parse(entry.key, *entry.value);
     if (!mark.ok() || mark->cluster_id != cluster_id_) continue;
     mark_listener_(entry.key.substr(JournalKey("").size()),
-                   {mark->pair_id, mark->start, mark->durable_end});
+                   {mark->pair_id, mark->start, mark->boot_id, mark->began_at}, mark->durable_end);
   }
 }
 

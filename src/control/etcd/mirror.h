@@ -20,7 +20,8 @@ class Mirror {
   using Listener = std::function<void(const ClusterState& news)>;
 
   // Also on that thread, with each mark of a memory node.
-  using MarkListener = std::function<void(const std::string& node, const JournalPoint& mark)>;
+  using MarkListener =
+      std::function<void(const std::string& node, const Beginning& process, uint64_t durable_end)>;
 
   Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener,
          MarkListener mark_listener = nullptr);

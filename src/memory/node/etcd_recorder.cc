@@ -70,7 +70,9 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
 
 // A swap fails if the last stop's write landed late, or if this one was sent twice.
 absl::StatusOr<uint64_t> EtcdRecorder::TakeToken(std::function<absl::Status(uint64_t)> save_run,
-                                                 uint32_t doubt) {
+                                                 const Beginning& process, uint32_t doubt) {
+  mark_.boot_id = process.boot_id;
+  mark_.began_at = process.journal_end;
   mark_.doubt = doubt;
   save_run_ = std::move(save_run);
   // Folders that have missed a run would seem to have done so at each later start.

@@ -52,13 +52,13 @@ class EtcdRecorder {
     uint32_t doubt = 0;
   };
   absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
-  // Leaves the mark with the doubt and without a token. Returns the one that this call surely
+  // Leaves the mark with those two and without a token. Returns the one that this call surely
   // removed, or 0. It first saves the run's number, so by now the folders must have a record of a
   // missed run. If there is no room for the number, the recorder tries again with each mark. It
   // also saves the number anew before each mark that has moved, and at the stop: see
   // Folders::Renew().
   absl::StatusOr<uint64_t> TakeToken(std::function<absl::Status(uint64_t run)> save_run,
-                                     uint32_t doubt = 0);
+                                     const Beginning& process = {}, uint32_t doubt = 0);
 
   void Start(
       std::function<uint64_t()> journal_durable_end,

@@ -181,8 +181,9 @@ class MemoryNode final : public Node {
         .has_run_number = folders_.run() != 0,
         .approve = [this](const replica::Findings& findings) { return Approve(findings); },
         .take_token =
-            [this](uint32_t doubt) {
-              return recorder_->TakeToken(std::bind_front(&Folders::Renew, &folders_), doubt);
+            [this](const Beginning& process, uint32_t doubt) {
+              return recorder_->TakeToken(std::bind_front(&Folders::Renew, &folders_), process,
+                                          doubt);
             },
         .leave_mark =
             [this](RangeId range, auto done) {

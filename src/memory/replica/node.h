@@ -83,7 +83,7 @@ class Node {
   const uint64_t seed;
   const std::unique_ptr<pool::Regions> regions;
   wire::Continuity continuity;  // Without the doubt. It changes only during recovery.
-  JournalPoint began;           // Likewise.
+  Beginning began;              // Likewise.
   EvidenceFile evidence_file{environment.files};
   DiskIdFile disk_id_file{environment.files};
   MarkArchive mark_archive{environment.files};

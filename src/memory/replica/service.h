@@ -16,6 +16,7 @@
 #include "protocol/pool/arena.h"
 #include "protocol/topology/replica_sets.h"
 #include "protocol/topology/route.h"
+#include "protocol/topology/seen_marks.h"
 
 namespace weir::replica {
 
@@ -83,8 +84,10 @@ struct Environment {
     return absl::OkStatus();
   };
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
-  // is none. It leaves the node's latest doubt there. Open() calls it once, and fails if it does.
-  std::function<absl::StatusOr<uint64_t>(uint32_t doubt)> take_token = [](uint32_t) { return 0; };
+  // is none. It leaves the node's beginning and latest doubt there. Open() calls it once, and fails
+  // if it does.
+  std::function<absl::StatusOr<uint64_t>(const Beginning&, uint32_t doubt)> take_token =
+      [](const Beginning&, uint32_t) { return 0; };
   // Has what is kept elsewhere unmask any disk that lacks something that the node has acknowledged
   // of that range, and says on any thread whether it does. Thread-safe. It must not block.
   std::function<void(RangeId, absl::AnyInvocable<void(bool)>)> leave_mark;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <string>
@@ -9,46 +9,43 @@
 
 namespace weir {
 
-// How far one process of a memory node had its journal. See docs/formats/etcd.md.
-struct JournalPoint {
+// How one process of a memory node began. See docs/formats/etcd.md.
+struct Beginning {
   Fixed64 pair_id;
   uint64_t start = 0;
-  uint64_t end = 0;
-  WEIR_FIELDS(pair_id, start, end)
+  Fixed64 boot_id;  // 0 if neither it nor the next is known, as with release 0.4.1.
+  uint64_t journal_end = 0;
+  WEIR_FIELDS(pair_id, start, boot_id, journal_end)
 
-  bool operator==(const JournalPoint&) const = default;
+  bool operator==(const Beginning&) const = default;
 };
 
 // What a compute node remembers of the memory nodes' marks in etcd. If etcd goes back in time
-// together with a disk, only this shows that the disk is old. Thread-safe.
+// together with a disk, only this shows that the disk is old: a process then begins with less than
+// the one before it had marked. Thread-safe.
 class SeenMarks {
  public:
-  void Note(const std::string& node, const JournalPoint& mark) {
-    const std::lock_guard lock(mutex_);
-    auto& [latest, previous] = by_node_[node];
-    if (mark.start > latest.start) previous = std::exchange(latest, mark);
-    if (mark.start == latest.start) latest.end = std::max(latest.end, mark.end);
-  }
+  // A restored etcd may show any earlier mark.
+  void NoteMark(const std::string& node, const Beginning& process, uint64_t durable_end);
+  // It has just answered, so it is the latest even if its clock has gone back.
+  void NoteRunning(const std::string& node, const Beginning& process);
 
-  // Whether a process began with less than the one before it had marked on the same folders.
-  bool ShowOldDisk(const std::string& node, const JournalPoint& began) const {
-    const std::lock_guard lock(mutex_);
-    const auto found = by_node_.find(node);
-    if (found == by_node_.end()) return false;
-    const auto& [latest, previous] = found->second;
-    const JournalPoint& before = latest.start < began.start ? latest : previous;
-    return before.start < began.start && before.pair_id == began.pair_id && began.end < before.end;
-  }
+  // Whether the node's disk is known to have gone back in time since that boot id.
+  bool WentBackSince(const std::string& node, uint64_t boot_id) const;
 
  private:
-  // Of the last two processes.
-  struct Marks {
-    JournalPoint latest;
-    JournalPoint previous;
+  struct Past {
+    Beginning latest;
+    uint64_t marked_end = 0;      // By that process.
+    std::deque<uint64_t> starts;  // Of the last few.
+    std::deque<uint64_t>
+        boot_ids_since;  // Likewise, since its disk went back; empty if it never did.
+
+    void Succeed(const Beginning& next);
   };
 
   mutable std::mutex mutex_;
-  std::map<std::string, Marks> by_node_;
+  std::map<std::string, Past> by_node_;
 };
 
 }  // namespace weir

@@ -87,7 +87,7 @@ struct Fence {
     uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
     bool outvoted = false;         // See Credence.
     Since<13, bool, IfUnknown::kOmit> started_unmarked;  // Only release 0.4.1 sets or reads it.
-    Since<14, JournalPoint, IfUnknown::kOmit> began;     // For a take-over: as of the node's start.
+    Since<14, Beginning, IfUnknown::kOmit> began;        // Only for a take-over.
     // For so long at least, no owner has written to this copy or confirmed a read by it.
     Since<14, uint64_t, IfUnknown::kOmit> unused_for_us;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,

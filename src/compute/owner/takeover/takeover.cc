@@ -437,12 +437,17 @@ bool Takeover::MustAskLastOwner(const quorum::Verdict& verdict) const {
 }
 
 Takeover::Names Takeover::OldDisksIn(const quorum::Verdict& verdict) const {
-  Names old = verdict.basis;
-  std::erase_if(old, [&](const std::string& node) {
-    const bool is_known = Has(verdict.lost, node) && !Has(verdict.unvouched, node);
-    return is_known || HasRunOn(node, logs_.at(verdict.best)) ||
-           !lane_.directory.seen_marks().ShowOldDisk(node, fenced_.at(node).began.value);
-  });
+  SeenMarks& seen = lane_.directory.seen_marks();
+  Names old;
+  for (const std::string& node : verdict.basis) {
+    seen.NoteRunning(node, fenced_.at(node).began.value);
+    const log::Identity* named = log::FindIdentity(logs_.at(verdict.best).identities.latest, node);
+    const bool knows = Has(verdict.lost, node) && !Has(verdict.unvouched, node);
+    if (!knows && !HasRunOn(node, logs_.at(verdict.best)) &&
+        seen.WentBackSince(node, named != nullptr ? named->boot_id.value : 0)) {
+      old.push_back(node);
+    }
+  }
   return old;
 }
 

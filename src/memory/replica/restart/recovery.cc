@@ -319,7 +319,6 @@ absl::Status Recover(Node& node) {
   WEIR_TRY(node.log_archive.Load());
   const absl::StatusOr<journal::Offset> gap_end = ReplayJournal(node, {*stored, *stop, *reach});
   WEIR_TRY(gap_end.status());
-  node.began = {environment.pair_id, environment.start, node.journal->end()};
 
   const absl::StatusOr<bool> ack_memory = LoadAckMemory(environment.files);
   WEIR_TRY(ack_memory.status());
@@ -337,12 +336,19 @@ absl::Status Recover(Node& node) {
   if (missing_evidence != nullptr && !is_blank) WEIR_TRY(BeginDoubt(node, missing_evidence));
   WEIR_TRY(SaveDiskId(node, *stored, found));
   const uint32_t doubt = node.evidence_file.doubt();
+  if (doubt != 0) {
+    Fixed64& boot_id = node.continuity.boot_ids.front();
+    boot_id =
+        uint64_t{doubt} << wire::Continuity::kDoubtShift | static_cast<uint32_t>(boot_id.value);
+  }
+  node.began = {environment.pair_id, environment.start, node.continuity.boot_id(),
+                node.journal->end()};
   // The record of a stop becomes that file below, as a full device may give no new one.
   if (*ack_memory == node.options.ack_disk && (*ack_memory || !*stop))
     WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
   const absl::StatusOr<uint64_t> token =
-      environment.take_token(doubt != 0 ? doubt : evidence->doubt);
+      environment.take_token(node.began, doubt != 0 ? doubt : evidence->doubt);
   WEIR_TRY(token.status());
   if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
@@ -354,11 +360,6 @@ absl::Status Recover(Node& node) {
   // Old checkpoints have taken the place of their entries, and must not count as old again.
   if (forgets_marks || (found.old_data && node.mark_archive.generation() > 0)) {
     node.mark_archive.Save().IgnoreError();  // Or else the next save has that effect.
-  }
-  if (doubt != 0) {
-    Fixed64& boot_id = node.continuity.boot_ids.front();
-    boot_id =
-        uint64_t{doubt} << wire::Continuity::kDoubtShift | static_cast<uint32_t>(boot_id.value);
   }
   if (*stop && *token != 0 && *token == (*stop)->token() && missing_evidence == nullptr &&
       (*stop)->continuity.disk_id == node.continuity.disk_id) {

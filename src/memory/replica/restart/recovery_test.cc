@@ -190,7 +190,7 @@ class BootId {
                    return machine.refused ? absl::FailedPreconditionError("no") : absl::OkStatus();
                  },
              .take_token =
-                 [this](uint32_t doubt) {
+                 [this](const Beginning& /*process*/, uint32_t doubt) {
                    marked_doubt = doubt;
                    return std::exchange(machine.token, 0);
                  },

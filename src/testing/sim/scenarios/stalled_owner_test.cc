@@ -35,7 +35,9 @@ class SilentOwner : public Scenario {
     scene_.Pass(1s);
     for (const size_t index : {0, 1, 2}) {
       MemoryNode& node = scene_.memory(index);
-      directory().seen_marks().Note(node.name(), node.LeaveRegularMark());
+      node.LeaveRegularMark();
+      directory().seen_marks().NoteMark(node.name(), node.beginning(),
+                                        node.mark().journal_durable_end);
     }
   }
 
@@ -107,6 +109,8 @@ TEST_F(SilentOwner, OldDisksStayClosedAfterTheyHaveLeftNewMarks) {
 
 TEST_F(SilentOwner, TheMarksThatANodeHasSeenUnmaskDisksThatWentBackWithEtcd) {
   RestartAll(/*on_old_disks=*/true, old_.marks);
+  LeaveMarks();
+  for (const size_t index : {0, 1, 2}) Restart(index, false, scene_.memory(index).mark());
   LeaveMarks();
   EXPECT_FALSE(IsTakenWithin(10s));
   TrustDisks();

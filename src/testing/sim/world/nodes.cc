@@ -77,7 +77,11 @@ void MemoryNode::Start() {
       .journal_durable_end = mark_.journal_durable_end,
       .mark_is_missing = mark_.is_missing,
       .start = boot_id_ + 1,
-      .take_token = [this](uint32_t /*doubt*/) { return TakeToken(); },
+      .take_token =
+          [this](const Beginning& beginning, uint32_t /*doubt*/) {
+            beginning_ = beginning;
+            return TakeToken();
+          },
       .leave_mark = [this](RangeId /*range*/, auto done) { LeaveMark(std::move(done)); },
       .check_marks = [this](bool anew,
                             auto done) { anew ? LeaveMark(std::move(done)) : done(!etcd_away_); },
@@ -259,10 +263,9 @@ absl::StatusOr<uint64_t> MemoryNode::TakeToken() {
   return absl::UnavailableError("etcd does not answer");
 }
 
-JournalPoint MemoryNode::LeaveRegularMark() {
+void MemoryNode::LeaveRegularMark() {
   mark_.journal_durable_end = service_->journal_durable_end();
   service_->NoteMark(mark_.journal_durable_end).IgnoreError();
-  return {.start = boot_id_ + 1, .end = mark_.journal_durable_end};
 }
 
 void MemoryNode::LeaveMark(absl::AnyInvocable<void(bool)> done) {

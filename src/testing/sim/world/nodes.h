@@ -109,8 +109,9 @@ class MemoryNode final : public Node {
   void ReplaceDisks(Disks disks);
   // As if etcd had gone back with the disks, so that old ones go unnoticed.
   void ForgetJournalMark() { mark_ = {}; }
-  // What a real node does every few seconds. Returns the mark as a compute node sees it.
-  JournalPoint LeaveRegularMark();
+  // What a real node does every few seconds. A compute node sees it with beginning().
+  void LeaveRegularMark();
+  const Beginning& beginning() const { return beginning_; }
   const Mark& mark() const { return mark_; }
   // As if etcd had been restored from a backup.
   void set_mark(const Mark& mark) { mark_ = mark; }
@@ -165,6 +166,7 @@ class MemoryNode final : public Node {
   } at_start_;
   uint64_t recorded_loss_count_ = 0;  // Until its journal has a loss, each start finds it again.
   Mark mark_;
+  Beginning beginning_;
   bool took_token_ = false;
   bool etcd_reliable_ = false;
   bool etcd_away_ = false;
