@@ -49,10 +49,9 @@ file for that start alone, `folders-match`. No sign shows on the twelve released
 Without receipts the signs are not complete. By reasoning, not seen: an old `files/` of 0.1.0 passes if the journal has not been trimmed beyond its newest checkpoint, and each range that it lacks a flush of
 has not been written since. Nothing on either disk then differs from an idle range. No sign shows either for an old journal that crashed, has no mark, and still reaches every checkpoint.
 
-Such a folder loses no write by itself. A copy votes at once only if `files/` has the token of the node's last stop, and an old one cannot. So the copy is in quarantine like any disk that has gone back unnoticed,
-and the range waits for every member. `AnOldDataFolderThatShowsNoSignGetsNoVote` shows that in the simulator: beside a trimmed journal without receipts, the node notices nothing, and the write that only one other node has is kept.
-A loss needs that other node's disk to have gone back too, [which nothing can mend](bugs/two-disks-that-go-back-lose-writes.md). Counting every such start as a loss was the only other choice. It would close all ranges of each cluster that is upgraded from 0.1.0.
-`OpenBugTwoOldDataFoldersThatShowNoSignLoseAWrite` shows that loss. The token of the last stop could have told an old `files/`, but the marks of 0.1.0 have none.
+Such a folder loses no write by itself, as an old `files/` cannot have the token of the node's last stop, and so gets no vote. Two of them did, up to 0.4.1. The token could have told them, but the marks of 0.1.0 have none.
+Counting every such start as a loss would have closed ranges of each cluster that is upgraded from 0.1.0, with no way out but to accept a loss.
+Since 0.5.0 such a checkpoint makes its node [unvouched](old-disks.md), and the operator is asked. `TwoOldDataFoldersThatShowNoSignStayClosed` shows that in the simulator.
 
 ## Wrong guesses
 

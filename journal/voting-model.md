@@ -47,6 +47,10 @@ search excused any one silent node, on the ground that a later home has two copi
 excuse a node that the route names. The model's search hears from all nodes, and each knows what has committed, which is kinder
 than the real one. With an outdated route as well, this remains a case of the stated limit: a rollback and a second loss.
 
+### A deposed owner may fill a third copy
+
+It needs marks, two owners and a write, which no case had together. [Its note](bugs/a-deposed-owner-fills-a-third-copy.md) has the steps, and how the case was cut to fit.
+
 ## Counterexamples that are meant to be
 
 | Case | Macro | States to find it |

@@ -1,6 +1,6 @@
 # A node with one old checkpoint voted at once, and a write was lost
 
-**Status: fixed, but for a crash while the journal has no room.** An independent tester (a model), on leases and restarts, found it in 3 of 3 runs.
+**Status: fixed.** An independent tester (a model), on leases and restarts, found it in 3 of 3 runs.
 
 A range took a write while its third copy was stopped. Other ranges were then written until the journal had turned over. After a clean stop, one checkpoint file of that range was put back from an earlier time.
 The node started, noticed nothing, and made a majority with the copy that had missed the write. The key read its old value under a healthy status.
@@ -34,10 +34,10 @@ Throughput was not measured.
 ## Checkpoints without a receipt
 
 Release 0.2 issued no rounds, so the first start on its folders gave an old checkpoint its vote. A developer (a model) reproduced that.
-Now a copy resumes its vote only if the journal has a receipt for its checkpoint, or reaches back to it. Otherwise it catches up first, as after a crash. So one old checkpoint loses no write.
+From 0.4 a copy resumed its vote only if the journal has a receipt for its checkpoint, or reaches back to it. Otherwise it catches up first, as after a crash. So one old checkpoint lost no write.
 The cost is that such ranges need all three members at the first start after 0.2.
 
-## What is left
+## What that left
 
 A journal without room is trimmed before the round is durable, and the round waits behind all that is queued. After a crash right then, an old checkpoint goes unnoticed.
 Its copy has no vote, as after any crash. A write is lost only if its other holder is old or lost too, and the third copy lacks it. The same holds for two old checkpoints of 0.2, which nothing can tell from quiet ranges.
@@ -49,8 +49,10 @@ Its copy has no vote, as after any crash. A write is lost only if its other hold
 
 The journal's note is saved before each trim and needs no room. But it holds one receipt, and more would be a new stored format.
 
+Since 0.5.0 the second attempt is the rule: such a node's copies are [unvouched](../old-disks.md), and the way out gives nothing up.
+
 ## Tests
 
 `NoFilesThatAreOldOrGoneLoseAnythingUnnoticed` in `recovery_test.cc` puts back or removes every file of either half, and every two, after a stop and after a crash. It leaves out the superblocks, which `folders_test.cc` covers, and the feed's files.
 Two tests beside it cover the twin and the archived mark. `tests/test_old_and_deleted_files.py` does the tester's steps on real processes.
-`ACheckpointWithoutAReceiptGivesNoVoteUntilItHasCaughtUp` covers the folders of 0.2, and `OpenBugACrashOfAJournalWithoutRoomHidesAnOldCheckpoint` shows what is left.
+`ACheckpointWithoutAReceiptIsUnvouchedUntilItHasCaughtUp` covers the folders of 0.2, and `ACrashOfAJournalWithoutRoomHidesNoOldCheckpoint` the full device.

@@ -44,6 +44,7 @@ Each figure is from one run of 4 s on a crowded machine. Larger clusters space t
 ## What is left
 
 If the third party loses its record too, the stored bytes are again those of a power cut. So three faults together can still lose a write: two disks and etcd, or three disks.
+Since 0.5.0 etcd must [go back to the disks' own moment](../old-disks.md) for that.
 
 ## A take-over amid a change
 
