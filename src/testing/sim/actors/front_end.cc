@@ -3,11 +3,9 @@
 namespace weir::sim {
 
 FrontEnd::FrontEnd(World& world, Loop& loop, const std::vector<std::string>& witnesses,
-                   Duration length, std::function<void()> on_silence)
+                   Duration length)
     : world_(world),
       loop_(loop),
-      length_(length),
-      on_silence_(std::move(on_silence)),
       witnesses_(loop, witnesses, [](const auto& /*nodes*/) {}),
       lease_periods_(loop, length, [this](Instant /*asked*/, auto urgency) { Ask(urgency); }) {}
 
@@ -28,10 +26,6 @@ void FrontEnd::Ask(lease::LeasePeriods::Urgency urgency) {
         asked_in != lease::kNoLeasePeriod && asked_in == lease_periods_.current();
     if (is_current && lease_periods_.confirmed() >= reading.asked)
       answered_question_ = std::max(answered_question_, when);
-    *last_answer_ = world_.now();
-    world_.After(length_, [last = last_answer_, heard = world_.now(), tell = on_silence_] {
-      if (*last == heard) tell();
-    });
   });
 }
 

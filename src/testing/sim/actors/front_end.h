@@ -9,10 +9,7 @@ namespace weir::sim {
 // The lease of a client that writes for others, as a proxy does. It has a loop of its own.
 class FrontEnd {
  public:
-  // `on_silence` runs whenever no witness has been heard for a whole lease period, also if the
-  // process has ended. It is timed by the world, and takes nobody's word.
-  FrontEnd(World& world, Loop& loop, const std::vector<std::string>& witnesses, Duration length,
-           std::function<void()> on_silence);
+  FrontEnd(World& world, Loop& loop, const std::vector<std::string>& witnesses, Duration length);
 
   void Watch(Loop& lane) { lease_periods_.Watch(lane); }
   lease::Origin& origin() { return origin_; }
@@ -29,13 +26,10 @@ class FrontEnd {
 
   World& world_;
   Loop& loop_;
-  const Duration length_;
-  std::function<void()> on_silence_;
   client::Witnesses witnesses_;
   lease::LeasePeriods lease_periods_;
   lease::Origin origin_{lease_periods_};
   Duration answered_question_{};
-  std::shared_ptr<Duration> last_answer_ = std::make_shared<Duration>();
 };
 
 }  // namespace weir::sim

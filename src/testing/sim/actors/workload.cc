@@ -56,9 +56,8 @@ void Client::Restart() {
     addresses[i] = fmt::format("compute-{}", (i + index_) % settings_.compute_count);
   }
   if (index_ % 2 == 1 && !settings_.physics.skewed_clocks && !settings_.physics.one_wrong_machine) {
-    front_end_.emplace(world(), process_->AddLoop(), addresses,
-                       lease::LeasePeriods::LengthFor(settings_.lease_timeout),
-                       [&recorder = recorder_, client = identity_] { recorder.Fence(client); });
+    front_end_.emplace(world(), process_->AddLoop(), addresses, lease_length());
+    for (Connection& connection : connections_) connection = {loop_->Random()};
     front_end_->Watch(*loop_);
   }
   store_ = client::MakeRouter(*loop_, addresses, client::Shedding::kOn,
@@ -90,15 +89,11 @@ void Client::Burst() {
 // then stop.
 void Client::Freeze() {
   freeze_at_ = Duration::max();
-  const Duration lease_period = lease::LeasePeriods::LengthFor(settings_.lease_timeout);
-  const Duration length = chance().Spread(2 * lease_period, 4 * lease_period);
+  const Duration length = chance().Spread(2 * lease_length(), 4 * lease_length());
   if (length > settings_.storm_length) return;
   world().Note("{} is frozen with its calls on their way", name());
   network_.HoldBack(host_, length);
   const Duration end = world().Disturb(length);
-  // Its users give up, whether or not the lease's thread goes on.
-  world().After(lease_period,
-                [&recorder = recorder_, client = identity_] { recorder.Fence(client); });
   if (chance().OneIn(2)) return loop_->StallUntil(end);
   for (Thread* thread : process_->threads()) thread->StallUntil(end);
 }
@@ -110,13 +105,27 @@ const std::vector<KeyId>& Client::PickGroup() {
   return chance().OneIn(2) ? groups[rank] : groups[groups.size() - 1 - rank];
 }
 
-Recorder::Caller Client::NewCall(std::function<void()> then) {
+// A connection's read does not count against its own writes. So it is sent only once those have
+// been answered, and under a new party if one of them may yet land.
+Recorder::Caller Client::NewCall(std::function<void()> then, bool writes) {
   ++in_flight_;
-  if (front_end_) front_end_->Stamp();
-  return {*store_, identity_, [this, then = std::move(then)] {
-            --in_flight_;
-            then();
-          }};
+  std::function<void()> end = [this, then = std::move(then)] {
+    --in_flight_;
+    then();
+  };
+  if (!front_end_) return {*store_, identity_, std::move(end)};
+  front_end_->Stamp();
+  Connection& connection = connections_[chance().Below(connections_.size())];
+  store_->ActFor(writes || connection.open_count == 0 ? connection.party : loop_->Random());
+  ++connection.open_count;
+  return {*store_, identity_,
+          [this, &connection, end = std::move(end), index = recorder_.history().calls.size()] {
+            --connection.open_count;
+            if (recorder_.history().calls.at(index).end == Call::End::kUnknown)
+              connection.party = loop_->Random();
+            end();
+          },
+          lease_length()};
 }
 
 Step Client::Put(KeyId key) {
@@ -148,7 +157,7 @@ void Client::Issue(const std::vector<KeyId>& group) {
   };
   const bool counts = request == Request::kErase && chance().OneIn(2);
   if (counts) step.report = Operation::Report::kPresence;
-  recorder_.Run(NewCall(follow), {step}, /*plain=*/!counts);
+  recorder_.Run(NewCall(follow, step.writes()), {step}, /*plain=*/!counts);
 }
 
 // Puts a value that expires, or moves the deadline of the last one that was seen.
@@ -255,7 +264,7 @@ void Client::Transact(const std::vector<KeyId>& group, const std::vector<Step>& 
   if (const auto addition = chance().OneIn(4) ? Addition(group) : std::nullopt) {
     steps.push_back(*addition);
   }
-  recorder_.Run(NewCall(), std::move(steps), /*plain=*/false);
+  recorder_.Run(NewCall([] {}, /*writes=*/true), std::move(steps), /*plain=*/false);
 }
 
 void Client::Read(Request request) {

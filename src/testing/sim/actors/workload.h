@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "testing/sim/actors/front_end.h"
@@ -24,7 +25,8 @@ struct KeySpace {
 };
 
 // The real client, making random calls in bursts. Every other one holds a lease, unless clocks
-// run at such different speeds that a lease would be lost all the time.
+// run at such different speeds that a lease would be lost all the time. Such a client gives
+// up each write that is not done when it is due.
 class Client final : public Node {
  public:
   Client(Network& network, const Settings& settings, const KeySpace& space, Recorder& recorder,
@@ -45,11 +47,18 @@ class Client final : public Node {
   }
 
  private:
+  // As a Redis port has.
+  struct Connection {
+    uint64_t party = 0;
+    size_t open_count = 0;
+  };
+
   void Burst();
   void Freeze();
   bool MayCall() const { return calls_left_ > 0 && in_flight_ < settings_.calls_in_flight_max; }
   void Issue(const std::vector<KeyId>& group);
-  Recorder::Caller NewCall(std::function<void()> then = [] {});
+  Recorder::Caller NewCall(std::function<void()> then = [] {}, bool writes = false);
+  Duration lease_length() const { return lease::LeasePeriods::LengthFor(settings_.lease_timeout); }
   void ExtendChain();
   void Expire(const std::vector<KeyId>& group);
   void EraseRange(const std::vector<KeyId>& group);
@@ -76,6 +85,7 @@ class Client final : public Node {
   Loop* loop_ = nullptr;
   std::optional<io::Timer> timer_;
   std::optional<FrontEnd> front_end_;
+  std::array<Connection, 2> connections_;
   std::unique_ptr<Store> store_;
   size_t calls_left_ = 0;
   size_t in_flight_ = 0;

@@ -41,9 +41,9 @@ std::string Complaint(std::vector<Call> calls) {
 const auto kNoOrder = HasSubstr("no order explains");
 const auto kTorn = HasSubstr("a snapshot is torn");
 
-TEST(Checker, AFencedWriteLandsBeforeLaterWritesOrNever) {
-  const auto complaint = [](Call late, Tick fenced, ValueId seen) {
-    late.fenced = fenced;
+TEST(Checker, AGivenUpWriteLandsBeforeLaterWritesOrNever) {
+  const auto complaint = [](Call late, Tick given_up, ValueId seen) {
+    late.given_up = given_up;
     return Complaint({late, Done(1, 3, 5, {Put(kA, 2)}), Done(1, 7, 8, {Saw(kA, seen)})});
   };
   for (const Call& late : {Unknown(0, 1, {Put(kA, 1)}), Done(0, 1, 6, {Put(kA, 1)})}) {
@@ -54,8 +54,8 @@ TEST(Checker, AFencedWriteLandsBeforeLaterWritesOrNever) {
 }
 
 TEST(Checker, NorDoesItLandAfterAReadThatMissedIt) {
-  const auto complaint = [](Call late, Tick fenced, KeyId read) {
-    late.fenced = fenced;
+  const auto complaint = [](Call late, Tick given_up, KeyId read) {
+    late.given_up = given_up;
     return Complaint({late, Done(1, 3, 5, {Saw(read, kNoValue)}), Done(1, 7, 8, {Saw(kA, 1)})});
   };
   for (const Call& late : {Unknown(0, 1, {Put(kA, 1)}), Done(0, 1, 6, {Put(kA, 1)})}) {

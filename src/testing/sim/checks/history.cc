@@ -54,18 +54,18 @@ std::string DescribeOutcome(const Step& step) {
 }  // namespace
 
 bool Call::MustPrecede(const Call& later) const {
-  const bool is_fenced = fenced < later.began;
-  if (!is_fenced && client != later.client) return false;
+  const bool is_given_up = given_up < later.began;
+  if (!is_given_up && client != later.client) return false;
   return std::ranges::any_of(steps, [&](const Step& own) {
     return own.writes() && std::ranges::any_of(later.steps, [&](const Step& other) {
-             return other.key == own.key && (is_fenced || other.writes());
+             return other.key == own.key && (is_given_up || other.writes());
            });
   });
 }
 
 std::string History::Describe(const Call& call) const {
   std::string text = fmt::format("call {} of client {}, ", call.began, call.client);
-  if (call.fenced != kNever) text += fmt::format("fenced at {}, ", call.fenced);
+  if (call.given_up != kNever) text += fmt::format("given up at {}, ", call.given_up);
   if (call.end == Call::End::kDone) {
     text += fmt::format("done at {}:", call.ended);
   } else {

@@ -64,9 +64,8 @@ struct Call {
   Tick ended = kNever;  // Only for kDone.
   End end = End::kUnknown;
   std::vector<Step> steps;  // Their outcomes count only for kDone.
-  // By then its client had lost its lease. No call that began later precedes it on a key that it
-  // writes.
-  Tick fenced = kNever;
+  // No call that began later precedes it on a key that it writes.
+  Tick given_up = kNever;
   Duration end_time = Duration::max();
 
   // Whether its writes can no longer land once a call that began later has taken effect.

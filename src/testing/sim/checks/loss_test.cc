@@ -70,7 +70,7 @@ TEST(Loss, OnlyAWriteWithoutAnAnswerMayLandAfterwardsAndOnlyOnce) {
 
 // Client 1 sends 5 to the lost key and has no answer. After the loss it is read as 1, and then
 // as 5.
-bool AllowsLateLandingAfter(Call next, Tick fenced = kNever) {
+bool AllowsLateLandingAfter(Call next, Tick given_up = kNever) {
   const auto done = [](Tick began, const Step& step) {
     return Call{.began = began, .ended = began + 1, .end = Call::End::kDone, .steps = {step}};
   };
@@ -82,7 +82,7 @@ bool AllowsLateLandingAfter(Call next, Tick fenced = kNever) {
                                      {.client = 1,
                                       .began = 3,
                                       .steps = {{.kind = Operation::Kind::kPut, .value = 5}},
-                                      .fenced = fenced},
+                                      .given_up = given_up},
                                      next,
                                      done(9, Step::Read(kLost, 1)),
                                      done(11, Step::Read(kLost, 5))}};
@@ -98,7 +98,7 @@ TEST(Loss, AWriteThatWasSeenDoesNotLandAgain) {
 TEST(Loss, AWriteThatWasSupersededDoesNotLand) {
   EXPECT_TRUE(AllowsLateLandingAfter({.client = 2, .steps = {Put(kLost, 2)}}));
   EXPECT_FALSE(AllowsLateLandingAfter({.client = 1, .steps = {Put(kLost, 2)}}));
-  EXPECT_FALSE(AllowsLateLandingAfter({.client = 2, .steps = {Put(kLost, 2)}}, /*fenced=*/4));
+  EXPECT_FALSE(AllowsLateLandingAfter({.client = 2, .steps = {Put(kLost, 2)}}, /*given_up=*/4));
 }
 
 // The write's value is far from its deadline. After the loss one read misses it, and one beside

@@ -17,7 +17,8 @@ namespace {
 Counter done_calls("weir_sim_calls_done_total", "Simulated calls that succeeded.");
 Counter busy_calls("weir_sim_calls_busy_total", "Simulated calls that were refused.");
 Counter unknown_calls("weir_sim_calls_unknown_total", "Simulated writes of unknown outcome.");
-Counter fenced_calls("weir_sim_calls_fenced_total", "Simulated calls that were open at a fence.");
+Counter given_up_calls("weir_sim_calls_given_up_total",
+                       "Simulated writes that were still open when they were due.");
 Counter additions("weir_sim_additions_total",
                   "Simulated increments, appends and overwrites that were done.");
 Counter failed_checks("weir_sim_checks_failed_total", "Simulated transactions whose check failed.");
@@ -184,14 +185,12 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
   allowed ? world_.Note("{}", text) : world_.Fail("a call must not fail so: " + text);
 }
 
-void Recorder::Fence(uint32_t client) {
-  world_.Note("client {} is fenced", client);
-  ++tick_;
-  for (Call& call : history_.calls) {
-    if (call.client != client || call.end != Call::End::kUnknown || call.fenced != kNever) continue;
-    call.fenced = tick_;
-    fenced_calls.Add();
-  }
+void Recorder::GiveUp(size_t index) {
+  Call& call = history_.calls[index];
+  if (call.end != Call::End::kUnknown) return;
+  world_.Note("call {} is given up", call.began);
+  call.given_up = ++tick_;
+  given_up_calls.Add();
 }
 
 // The Redis port orders a connection's lookups of one key by their stamps.
@@ -208,6 +207,8 @@ void Recorder::CheckStamp(KeyId key, ValueId value, const wire::Stamp& at, Tick 
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   const Step step = steps.front();
   const size_t index = Begin(caller, std::move(steps));
+  if (caller.patience && std::ranges::any_of(history_.calls[index].steps, &Step::writes))
+    world_.After(*caller.patience, [this, index] { GiveUp(index); });
   if (step.by_range) return EraseRange(caller, index);
   if (!plain) return Transact(caller, index);
   const std::string& key = history_.keys[step.key];

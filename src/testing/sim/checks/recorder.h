@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "common/base/keys.h"
 #include "protocol/wire/owner_calls.h"
@@ -21,6 +22,8 @@ class Recorder {
     Store& store;
     uint32_t client = 0;
     std::function<void()> then;
+    // If it has a lease: it gives a write up after so long, whatever has become of it.
+    std::optional<Duration> patience;
   };
 
   // Keys by their ids. `end` may be the number of keys.
@@ -66,9 +69,6 @@ class Recorder {
   void ReadPage(const Caller& caller, size_t snapshot, Query query);
   void Close(const Caller& caller, size_t snapshot);
 
-  // The client has lost its lease, which fences all that it has begun.
-  void Fence(uint32_t client);
-
   // From now on a call that begins must succeed, except that a write may be refused in overload.
   void DemandSuccess(bool has_exile, std::function<bool()> overloaded) {
     has_exile_ = has_exile;
@@ -110,6 +110,7 @@ class Recorder {
   size_t Begin(const Caller& caller, std::vector<Step> steps);
   // `read_reply` adds the outcomes to a call that succeeded.
   void End(size_t index, Status status, const Reply& read_reply);
+  void GiveUp(size_t index);
   void Transact(const Caller& caller, size_t index);
   void EraseRange(const Caller& caller, size_t index);
   void ReadOutcomes(Call& call, std::span<const Outcome> outcomes);

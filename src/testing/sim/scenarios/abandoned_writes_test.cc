@@ -143,7 +143,7 @@ class Stage {
   Host host_{"proxy", network_.world(), network_.physics()};
   Process process_{network_, host_};
   Loop& lane_ = process_.AddLoop();
-  FrontEnd front_end_{network_.world(), process_.AddLoop(), {"compute-1"}, kLength, [] {}};
+  FrontEnd front_end_{network_.world(), process_.AddLoop(), {"compute-1"}, kLength};
   std::unique_ptr<Store> router_ =
       client::MakeRouter(lane_, {"compute-0"}, client::Shedding::kOff, &front_end_.origin());
   std::optional<Status::Code> outcome_;

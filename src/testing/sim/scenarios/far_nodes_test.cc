@@ -27,7 +27,7 @@ int FailuresAt(Duration round_trip) {
   Process process(network, host);
   Loop& lane = process.AddLoop();
   FrontEnd front_end(network.world(), process.AddLoop(), {"compute-0"},
-                     lease::LeasePeriods::LengthFor(timeout), [] {});
+                     lease::LeasePeriods::LengthFor(timeout));
   const std::unique_ptr<Store> router =
       client::MakeRouter(lane, {"compute-0"}, client::Shedding::kOff, &front_end.origin());
   scene.Pass(10s);
