@@ -52,6 +52,8 @@ struct LateWrites : testing::Test, TestCluster {
     loop.RunFor(kLength);
   }
   void BeginLoad() {
+    origin.progress = &progress;
+    progress.Excuse(loop.now());
     router->ActFor(7);
     router->patient_parties().Set(7, loop.now() + 1min);
   }
@@ -66,10 +68,12 @@ struct LateWrites : testing::Test, TestCluster {
                               lease.OnReading("witness", {time, asked, asked});
                               lease.OnContact({asked});
                             }};
+  lease::Progress progress{kLength};
   lease::Origin origin{lease};
 };
 
 TEST_F(LateWrites, NothingMovesTheDueTimeOfAnOrdinaryWrite) {
+  origin.progress = &progress;
   std::vector<Instant> due_times;
   script = [&](const Call& call) {
     if (call.type != kWrite) return call.Serve();
@@ -86,6 +90,7 @@ TEST_F(LateWrites, NothingMovesTheDueTimeOfAnOrdinaryWrite) {
 }
 
 TEST_F(LateWrites, AnOvertakenOneIsNotSentAgain) {
+  origin.progress = &progress;
   HoldNextWrite(200ms);
   const Answer& answer = Send("k", "late");
   EXPECT_EQ(Await(answer), kBusy);
@@ -209,16 +214,27 @@ TEST_F(Loads, TheyAreBornAnewWhileTheirOwnerAnswers) {
 }
 
 TEST_F(Loads, SoIsALongCommand) {
+  origin.progress = &progress;
   origin.is_long = true;
   HoldNextWrite(2s);
   EXPECT_EQ(Await(Send("k", "long")), kOk);
+  HoldNextWrite(2s);
+  After(1s, [this] { progress.OnHangUp(); });
+  EXPECT_EQ(Await(Send("k", "abandoned")), kBusy);
 }
 
-TEST_F(Loads, SoIsInputThatWaitedAtThePort) {
+TEST_F(Loads, SoIsInputThatWaitedBehindThem) {
+  BeginLoad();
+  HoldNextWrite(2s);
+  EXPECT_EQ(Await(Send("k", "1")), kOk);
+  EXPECT_EQ(Await(Put("k", "queued")), kOk);
+}
+
+TEST_F(Loads, NotSoInputThatWaitedForAnythingElse) {
   BeginLoad();
   origin.birth = {loop.now(), lease.current()};
-  loop.RunFor(2s);
-  EXPECT_EQ(Await(Put("k", "queued")), kOk);
+  loop.RunFor(200ms);
+  EXPECT_EQ(Await(Put("k", "queued")), kBusy);
 }
 
 TEST_F(Loads, TheyArriveOverALinkThatTheyFillForLongerThanALease) {

@@ -42,6 +42,7 @@ class Writes::Write final : public PendingCall {
         done_(std::move(done)),
         step_count_(steps.size()),
         birth_(writes.origin_ != nullptr ? writes.origin_->birth : lease::Birth()),
+        progress_(writes.origin_ != nullptr ? writes.origin_->progress : nullptr),
         began_(writes.loop_.now()),
         barrier_(writes.BarrierFor(steps)),
         puts_(wire::HasPut(steps)),
@@ -103,15 +104,17 @@ class Writes::Write final : public PendingCall {
     return false;
   }
 
-  // Has it born anew. False if it is not of that kind, or no longer.
+  // Has it born anew, as far as it may be. False if it is overdue for good.
   bool Renew() {
-    if (!has_birth() || given_up_ || birth_.at <= writes_.missed_owner_at_ ||
-        (!is_long_ && !IsPatient()) ||
-        birth_.lease_period != writes_.origin_->lease_periods.current()) {
-      return false;
-    }
-    birth_.at = std::max(birth_.at, writes_.owners_heard_at_);
-    return true;
+    if (progress_ == nullptr || given_up_) return false;
+    const lease::LeasePeriods& lease_periods = writes_.origin_->lease_periods;
+    birth_.at = progress_->Renewed(birth_.at);
+    return birth_.lease_period == lease_periods.current() &&
+           writes_.loop_.now() < birth_.at + lease_periods.length();
+  }
+
+  bool IsLongWork() {
+    return Renew() && ((is_long_ && !progress_->has_hung_up()) || IsPatient());
   }
 
   // True if it is to be sent again.
@@ -185,7 +188,7 @@ class Writes::Write final : public PendingCall {
     out_of_order_ = false;
     is_resent_ = was_late_;
     if (is_resent_) writes_.resent_size_ += operations_.size();
-    const bool insists = (is_long_ || step_count_ > 1) && Renew();
+    const bool insists = (is_long_ || step_count_ > 1) && IsLongWork();
     return caller.Call(
         wire::Write{.client = writes_.client_,
                     .number = number_,
@@ -284,7 +287,6 @@ class Writes::Write final : public PendingCall {
     Callback done = std::move(done_);
     Writes& writes = writes_;
     share_.Return();
-    if (is_long_) writes.origin_->birth = birth_;
     if (given_up_) {
       bytes_.Drop();
       operations_ = {};
@@ -303,8 +305,8 @@ class Writes::Write final : public PendingCall {
   uint32_t step_count_;
   Slab<Write>::Index place_ = 0;
   lease::Birth birth_;
+  lease::Progress* progress_;
   Instant began_;
-  Instant owner_heard_at_ = began_;  // Without a gap of a lease's length.
   uint64_t barrier_;
   // Its neighbours by number, among all unresolved writes.
   Write* lower_ = nullptr;
@@ -387,7 +389,6 @@ void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& all
   write.issue_ = started_count_;
   if (origin_ != nullptr) {
     ChooseBranch(write);
-    if (lowest_ == &write) owners_heard_at_ = loop_.now();
     if (!owners_timer_.armed()) owners_timer_.After(kListeningPeriod);
   }
   write.before_ = std::exchange(chain_ends_[write.chain()], &write);
@@ -523,28 +524,22 @@ void Writes::AdvanceFloor() {
 // The client of a load hears nothing behind a write that is stuck, so one owner holds all back.
 void Writes::ListenForOwners() {
   if (lowest_ != nullptr) owners_timer_.After(kListeningPeriod);
-  const Duration length = origin_->lease_periods.length();
-  const Instant now = loop_.now();
-  Instant oldest = now;
+  Instant all_heard_at = loop_.now();
+  std::vector<lease::Progress*> works;
   const Link* last_probed = nullptr;
   for (Write* write = lowest_; write != nullptr; write = write->higher_) {
-    if (!write->Renew()) continue;
+    if (!write->IsLongWork()) continue;
+    if (works.empty() || works.back() != write->progress_) works.push_back(write->progress_);
     Link* const owner = write->owner_;
-    Instant& heard_at = write->owner_heard_at_;
-    if (owner != nullptr && owner->caller().last_heard() < heard_at + length)
-      heard_at = std::max(heard_at, owner->caller().last_heard());
-    oldest = std::min(oldest, heard_at);
+    const Instant heard_at = owner != nullptr ? owner->caller().last_heard() : Instant();
+    all_heard_at = std::min(all_heard_at, std::max(heard_at, write->began_));
     // It may hold a write for long without a word.
-    if (owner != nullptr && now - write->began_ >= kPromptness &&
+    if (owner != nullptr && loop_.now() - write->began_ >= kPromptness &&
         std::exchange(last_probed, owner) != owner) {
       deadlines_->Probe(*owner);
     }
   }
-  if (now < oldest + length) {
-    owners_heard_at_ = oldest;
-  } else {
-    missed_owner_at_ = now;
-  }
+  for (lease::Progress* progress : works) progress->Note(all_heard_at);
 }
 
 }  // namespace weir::client

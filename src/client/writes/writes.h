@@ -29,9 +29,8 @@ namespace weir::client {
 //    write is refused; if an earlier attempt may have been logged, further ones only find that out.
 // 5. A range delete is in the chain of its first key only. So it is not sent until the floor has
 //    passed the writes that had ended as unknown, and writes to its keys wait likewise for it.
-// 6. A load's writes and long commands would starve beside other requests, so they are born anew
-//    whenever all their owners have been heard from. That ends with their lease period, and once
-//    an owner has been missed for a lease's length. See journal/bulk-loads-born-anew.md.
+// 6. A write is born anew by its connection's lease::Progress. For a load or a long command, which
+//    may wait long for a busy owner, it is progress too when all their owners have been heard from.
 class Writes {
  public:
   using Callback = std::variant<WriteCallback, TransactionCallback>;
@@ -75,9 +74,6 @@ class Writes {
   std::optional<Deadlines> deadlines_;  // With an origin.
   PatientParties patient_parties_;
   io::Timer owners_timer_;
-  // Writes are born anew at the first time, unless they were born by the second.
-  Instant owners_heard_at_;
-  Instant missed_owner_at_ = Instant::min();
   size_t resent_size_ = 0;  // Of the attempts in flight at writes that have been overtaken.
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;

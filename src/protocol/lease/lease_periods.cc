@@ -211,6 +211,7 @@ void LeasePeriods::End() {
     const std::lock_guard lock(mutex_);
     Ended ended{lease_period_, began_, ExpiryAfter(contact_at_), pause_count()};
     if (ended.lease_period == kNoLeasePeriod) return;
+    ended_at_ = loop_.ExactNow();
     lease_period_ = kNoLeasePeriod;
     // For the ranges that it did not cover, the silence before it has lasted until now.
     if (!unreached_.empty()) {

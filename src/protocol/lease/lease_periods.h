@@ -10,6 +10,7 @@
 
 #include "protocol/lease/contact.h"
 #include "protocol/lease/pause_detector.h"
+#include "protocol/lease/progress.h"
 #include "protocol/lease/pulse.h"
 
 namespace weir::lease {
@@ -89,6 +90,8 @@ class LeasePeriods {
   std::vector<std::string> unreached() const;
   // Whether it has a lease that covers any range.
   bool MayWrite(Instant now) const { return standing().expiry > now && !stranded_; }
+  // So lately that the next lease period may be about to begin, as after a stall.
+  bool HasJustLapsed(Instant now) const { return now < ended_at_.load() + kLengthMin; }
   // For longer than a stall of the machine explains.
   bool HasLongLapsed(Instant now) const { return contact_at_.load() + length_ + 1s < now; }
   // Up to then, every pause that stopped this clock has been counted.
@@ -151,6 +154,7 @@ class LeasePeriods {
   // A lease period is published after all that describes it, and withdrawn before the next's.
   std::atomic<LeasePeriod> lease_period_ = kNoLeasePeriod;
   std::atomic<Instant> began_{};
+  std::atomic<Instant> ended_at_ = Instant::min();
   std::atomic<Instant> contact_at_{};
   std::atomic<Instant> confirmed_{};
   std::atomic<uint64_t> pause_count_ = 0;
@@ -164,9 +168,9 @@ class LeasePeriods {
 // Tells a router about the writes that it is given next. It belongs to one loop.
 struct Origin {
   LeasePeriods& lease_periods;
-  // Inside the callback of a long command's write, it is when that was last born anew.
   Birth birth;
-  // The command is expected to outlast its due time: see client::Writes.
+  Progress* progress = nullptr;  // Of their connection, if they may be born anew. It outlasts them.
+  // The command is expected to outlast its due time, so its owner's answers count as progress.
   bool is_long = false;
 };
 

@@ -84,7 +84,7 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
       pipeline_(shared.loop, shared.store, shared.options, shared.pools,
                 shared.connection_scheduler, *this),
       fence_(shared.loop, shared.options.origin ? &shared.options.origin->lease_periods : nullptr,
-             *stream_,
+             pipeline_.progress(), *stream_,
              [this] {
                if (wait_ == Wait::kFence) shared_.connection_scheduler.Call(*this);
              }),
@@ -115,14 +115,19 @@ size_t Connection::OnData(std::string_view bytes) {
     if (session_.authenticated) last_progress_ = shared_.loop.now();
     return bytes.size();
   }
-  fence_.OnReceived(bytes, next_start_);
+  const bool was_idle = wait_ == Wait::kInput && input_.empty() && pipeline_.empty();
+  const Instant arrival = fence_.OnReceived(bytes, next_start_);
+  if (was_idle) pipeline_.progress().Excuse(arrival);
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();
   record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
-    if (pipeline_.empty()) burst_ = {};
+    if (was_idle) {
+      burst_ = {};
+      pipeline_.SetLongBurst(false);
+    }
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
     if (!input.empty()) {
@@ -140,6 +145,7 @@ size_t Connection::OnData(std::string_view bytes) {
 
 void Connection::OnCalled() {
   if (session_.quitting) return;
+  ExcuseWait();
   ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
   for (bool more = true; more;) {
     std::string_view input = input_.front();
@@ -149,6 +155,14 @@ void Connection::OnCalled() {
            (input.empty() ? !input_.empty() : input_.ExtendFront());
   }
   AfterCommands();
+}
+
+// A long burst is not stuck while it waits for its own client, or a load while it waits its turn.
+void Connection::ExcuseWait() {
+  const bool awaits_turn = wait_ == Wait::kLaneRoom && pipeline_.empty() && IsBulk();
+  if (!(awaits_turn || AwaitsReader()) || !IsLongBurst()) return;
+  pipeline_.progress().Note(answered_at_);
+  pipeline_.progress().Excuse(shared_.loop.now());
 }
 
 Connection::Wait Connection::RunCommands(std::string_view& input,
@@ -170,6 +184,7 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     }
     const bool is_long = next_->is_long();
     if (is_long && !visit.HasTimeForLongStep()) return Wait::kTurn;
+    if (is_long) pipeline_.progress().Note(shared_.loop.now());
     if (next_->is_write()) {
       const InputFence::Verdict verdict = fence_.Judge(next_start_, next_end_, next_->birth);
       if (verdict == InputFence::Verdict::kWait) return Wait::kFence;
@@ -218,6 +233,8 @@ bool Connection::ShedsNext() {
 // A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses
 // its data, while holding back the second costs only its time.
 bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
+
+bool Connection::IsLongBurst() const { return session_.bulk == true || burst_.is_long(input_.size()); }
 
 bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;
@@ -292,7 +309,9 @@ void Connection::SubmitError(std::string_view error, std::string_view command_na
 
 void Connection::AfterCommands() {
   pipeline_.EndVisit();
-  pipeline_.SetPatient(IsBulk() && (session_.bulk == true || burst_.is_long(input_.size())));
+  const bool is_long = IsLongBurst();
+  pipeline_.SetLongBurst(is_long);
+  pipeline_.SetPatient(is_long && IsBulk());
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   held_replies_.OnWaiting(/*for_input=*/wait_ == Wait::kInput && !session_.quitting);
@@ -305,6 +324,7 @@ void Connection::AfterCommands() {
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
+  pipeline_.progress().OnHangUp();
   pipeline_.StopBlocking();
   AfterCommands();
   return true;

@@ -85,6 +85,8 @@ class Connection final : io::Stream::Receiver,
   bool Parse(std::string_view& input);
   bool ShedsNext();
   bool IsBulk() const;
+  bool IsLongBurst() const;
+  void ExcuseWait();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit);
   void Submit(std::unique_ptr<Request> request);

@@ -39,6 +39,7 @@ class Fence : public testing::Test {
     Run(30ms);
     return std::exchange(peer_->received, "");
   }
+  Instant RenewedBirth() const { return origin_.progress->Renewed(origin_.birth.at); }
   void Partition() {
     in_reach_ = false;
     Run(1s);
@@ -217,6 +218,17 @@ TEST_F(Fence, WithoutALeaseOnlyReadsAreServed) {
   }
 }
 
+TEST_F(Fence, AWriteWaitsForALeaseThatHasOnlyJustLapsed) {
+  is_contended_ = false;
+  in_reach_ = false;
+  Run(100ms);
+  ASSERT_EQ(lease_periods_.current(), lease::kNoLeasePeriod);
+  EXPECT_EQ(Ask("SET k old\r\n"), "");
+  in_reach_ = true;
+  Run(30ms);
+  EXPECT_EQ(Ask(""), "+OK\r\n");
+}
+
 TEST_F(Fence, AWriteThatWaitedBehindAReadKeepsItsLeasePeriod) {
   peer_->unsent.Append("GET k\r\nSET k old\r\n");
   rig_.Turn();
@@ -236,23 +248,39 @@ TEST_F(Fence, AWriteIsBornBeforeAShortStallInWhichItMayHaveCome) {
   EXPECT_EQ(origin_.birth.at, stalled);
 }
 
-TEST_F(Fence, WaitingAtThePortMakesNoWriteYounger) {
+TEST_F(Fence, WhatTheClientHadToKeepWhileNothingMovedIsAsOldAsThat) {
   constexpr int kCount = 50'000;  // More than the port reads while the store stands still.
   std::vector<Instant> births;
   rig_.store.admit_write = [&] {
-    births.push_back(origin_.birth.at);
+    births.push_back(RenewedBirth());
     return Status{};
   };
-  peer_->packet_size = 16 * kKiB;
+  const Instant sent = rig_.loop.now();
   for (int count = 0; count < kCount; ++count)
     peer_->unsent.Append(fmt::format("SET {} {}\r\n", count, std::string(100, 'v')));
-  while (!peer_->paused) rig_.Turn(1ms);
-  const Instant paused = rig_.loop.now();
-  const size_t read_count = kCount - peer_->unsent.size() / 110;
   for (int turn = 0; turn < 500; ++turn) rig_.Turn(1ms);
-  Run(2s);
+  ASSERT_FALSE(peer_->unsent.empty());
+  Run(3s);
   ASSERT_EQ(births.size(), kCount);
-  EXPECT_LE(births[read_count - 1000], paused);
+  EXPECT_LE(std::ranges::max(births), sent + 50ms);
+
+  const Instant later = rig_.loop.now();
+  Ask("SET k new\r\n");
+  EXPECT_GE(births.back(), later);
+}
+
+TEST_F(Fence, OnlyTheWritesOfALongPipelineAreBornAnewByItsReplies) {
+  for (const int count : {20, 200}) {
+    Instant birth;
+    rig_.store.admit_write = [&] {
+      birth = RenewedBirth();
+      return Status{};
+    };
+    const Instant sent = rig_.loop.now();
+    for (int index = 0; index < count; ++index) peer_->unsent.Append("GET k\r\nINCR n\r\nMGET k n\r\n");
+    Run(2s);
+    EXPECT_TRUE(count == 20 ? birth == sent : birth > sent + 200ms) << count;
+  }
 }
 
 TEST_F(Fence, ASlowCommandIsBornWithItsLastByte) {

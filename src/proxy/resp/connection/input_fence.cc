@@ -29,42 +29,43 @@ bool MayBeCut(uint64_t size, const io::Stream::Inflow& inflow) {
 
 }  // namespace
 
-InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
+InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, const lease::Progress& progress, io::Stream& stream,
                        Task on_moved)
     : loop_(loop),
       lease_periods_(lease_periods),
+      progress_(progress),
       stream_(stream),
       on_moved_(std::move(on_moved)),
       lease_period_(lease_periods != nullptr
                         ? lease_periods->OfConnection(stream.opened_after(), loop.ExactNow())
                         : lease::kNoLeasePeriod),
       found_(lease_period_),
-      last_arrival_(loop.now()),
       timer_(loop, [this] { EndRound(); }) {}
 
-void InputFence::OnReceived(std::string_view bytes, uint64_t judged) {
-  if (lease_periods_ == nullptr) return;
-  if (received_ >= old_end_) lease_period_ = found_;
+Instant InputFence::OnReceived(std::string_view bytes, uint64_t judged) {
+  if (lease_periods_ == nullptr) return loop_.now();
+  if (received_ >= old_end_) {
+    lease_period_ = found_;
+    if (!timer_.armed()) old_at_ = Instant::max();
+  }
+  // The kernel dates only the last of the bytes.
+  const Instant at = std::min({loop_.now() - stream_.input_age(), loop_.previous_turn(), old_at_});
   DropMarksBefore(judged);
-  AddMark({received_, {DateInput(), lease_period_}});
+  AddMark({received_, {at, lease_period_}});
   received_ += bytes.size();
   if (!bytes.empty()) ends_with_line_ = bytes.back() == '\n';
   if (!IsCurrent()) BeginSearch(bytes.size());
+  return at;
 }
 
 void InputFence::OnPause(bool paused) {
+  if (paused == paused_at_.has_value() || lease_periods_ == nullptr) return;
   if (paused) {
-    paused_until_ = Instant::max();
-  } else if (paused_until_ == Instant::max()) {
-    paused_until_ = loop_.ExactNow();
+    paused_at_ = loop_.now();
+  } else if (const auto gap = progress_.GapAfter(*std::exchange(paused_at_, {}), loop_.now())) {
+    old_at_ = std::min(old_at_, *gap);
+    BeginSearch(0);
   }
-}
-
-// The kernel dates only the last of the bytes. The first came after the socket was last read empty.
-Instant InputFence::DateInput() {
-  const Instant arrival = loop_.now() - stream_.input_age();
-  const Instant arrival_before = std::exchange(last_arrival_, arrival);
-  return std::min(arrival, arrival <= paused_until_ ? arrival_before : loop_.previous_turn());
 }
 
 // Input without a mark of its own counts as having come with the last.
@@ -97,7 +98,6 @@ InputFence::Verdict InputFence::Judge(uint64_t start, uint64_t end, lease::Birth
   const lease::LeasePeriod current = lease_periods_->current();
   if (current == lease::kNoLeasePeriod) {
     if (end <= refused_end_) return Verdict::kRefuse;
-    // After a stall, the lease is back within a round.
     BeginSearch(0);
     return Verdict::kWait;
   }
@@ -142,7 +142,8 @@ void InputFence::EndRound() {
     const bool is_whole = ends_with_line_ && !backed_up && !MayBeCut(size, inflow_);
     whole_round_count_ = is_whole ? whole_round_count_ + 1 : 0;
   }
-  if (lease_periods_->current() == lease::kNoLeasePeriod) refused_end_ = arrived;
+  if (lease_periods_->current() == lease::kNoLeasePeriod && !lease_periods_->HasJustLapsed(now))
+    refused_end_ = arrived;
   const bool overdue = size > 0 && round_count_ >= kRoundCountMax;
   const bool caught_up =
       !backed_up &&

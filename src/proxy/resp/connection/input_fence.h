@@ -18,16 +18,20 @@ namespace weir::resp {
 // waits for their replies pause. One that never does has caught up once it has been read for a
 // while, and its packets are no longer full, or keep ending with its commands. What had arrived
 // before the lease period began is old too, but shows nothing about the rest.
+//
+// A connection that is not read keeps its client's bytes in the client's own socket. So if it made
+// no progress for a lease's length meanwhile, the same search finds the end of those.
 class InputFence {
  public:
   enum class Verdict : uint8_t { kBegin, kRefuse, kWait };
 
   // Without `lease_periods`, all input is current. `on_moved` runs when a verdict may have changed.
-  InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
+  InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, const lease::Progress& progress, io::Stream& stream,
              Task on_moved);
 
-  // No write that starts before the offset `judged` will be asked about.
-  void OnReceived(std::string_view bytes, uint64_t judged);
+  // No write that starts before the offset `judged` will be asked about. Returns the birth of
+  // these bytes.
+  Instant OnReceived(std::string_view bytes, uint64_t judged);
   void OnPause(bool paused);
   void OnClosed() { timer_.Cancel(); }
 
@@ -48,7 +52,6 @@ class InputFence {
   bool IsCurrent() const {
     return found_ != lease::kNoLeasePeriod && found_ == lease_periods_->current();
   }
-  Instant DateInput();
   void AddMark(Mark mark);
   void DropMarksBefore(uint64_t offset);
   // `size` is that of the latest input.
@@ -58,13 +61,14 @@ class InputFence {
 
   io::Loop& loop_;
   const lease::LeasePeriods* const lease_periods_;
+  const lease::Progress& progress_;
   io::Stream& stream_;
   Task on_moved_;
   lease::LeasePeriod lease_period_;  // Of the latest input.
   lease::LeasePeriod found_;         // Of that from `old_end_` on, unless a search says otherwise.
   std::vector<Mark> marks_;
-  Instant last_arrival_;
-  Instant paused_until_ = Instant::min();
+  std::optional<Instant> paused_at_;
+  Instant old_at_ = Instant::max();  // The latest birth of old input.
   // Offsets in the input.
   uint64_t received_ = 0;
   uint64_t old_end_ = 0;

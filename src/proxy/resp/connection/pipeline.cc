@@ -179,6 +179,8 @@ void Pipeline::SetPatient(bool patient) {
 void Pipeline::DropReplies() {
   SetPatient(false);
   dropping_ = true;
+  is_long_burst_ = false;
+  progress_.OnHangUp();
   answered_size_ = 0;
   window_.ForEach([](PendingReply& pending_reply) {
     if (pending_reply.state == State::kDone) pending_reply.reply = Buffer();
@@ -359,6 +361,7 @@ Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
 void Pipeline::SetOrigin(lease::Birth birth, bool is_long) {
   if (origin_ == nullptr) return;
   origin_->birth = birth;
+  origin_->progress = birth.lease_period != lease::kNoLeasePeriod ? &progress_ : nullptr;
   origin_->is_long = is_long;
 }
 
@@ -407,8 +410,7 @@ void Pipeline::Send(PendingReply& pending_reply) {
     case Kind::kScan:
       return SendScan(pending_reply);
     case Kind::kEraseRange:
-      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start,
-                       pending_reply.request->birth);
+      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start);
   }
 }
 
@@ -447,22 +449,21 @@ void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Va
 }
 
 // Unlike Store::EraseRange(), it writes to every range for this party and with the command's birth.
-// The later parts are born anew, unless the client has hung up, and so may have given up.
-void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start, lease::Birth birth) {
-  const Bounds& keys = pending_reply.request->plan.scan->bounds;
+void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
+  Request& request = *pending_reply.request;
+  const Bounds& keys = request.plan.scan->bounds;
   const Operation step{Operation::Kind::kEraseRange, start, keys.end};
-  store_.ActFor(party_);
   const bool has_begun = start != keys.start;
-  const bool is_long = has_begun && may_block_ && !dropping_;
-  SetOrigin(is_long ? birth : pending_reply.request->birth, is_long);
-  store_.Transact({&step, 1}, [this, &pending_reply, has_begun, is_long](
+  if (has_begun && !progress_.has_hung_up()) {
+    progress_.Note(loop_.now());
+    request.birth.at = progress_.Renewed(request.birth.at);
+  }
+  store_.ActFor(party_);
+  SetOrigin(request.birth, /*is_long=*/has_begun);
+  store_.Transact({&step, 1}, [this, &pending_reply, has_begun](
                                   Status status, std::span<const Outcome> outcomes) {
     if (status.ok() && !outcomes[0].new_value.empty()) {
-      if (!cuts_erases_) {
-        return SendErase(
-            pending_reply, outcomes[0].new_value,
-            is_long && origin_ != nullptr ? origin_->birth : pending_reply.request->birth);
-      }
+      if (!cuts_erases_) return SendErase(pending_reply, outcomes[0].new_value);
       status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
     }
     if (!status.ok() && has_begun) status.code = Status::Code::kUnknown;
@@ -798,6 +799,7 @@ void Pipeline::Retire() {
     }
     std::unique_ptr<PendingReply> pending_reply = window_.Pop();
     CountWait(*pending_reply, loop_.now());
+    if (is_long_burst_) progress_.Note(loop_.now());
     if (!pending_reply->planned) --planless_count_;
     answered_size_ -= pending_reply->reply.size();
     if (!pending_reply->reply.empty()) sink_.Splice(pending_reply->reply);

@@ -100,6 +100,10 @@ class Pipeline {
   // patient connection's.
   void SetPatient(bool patient);
 
+  // Whether its replies count as progress. The writes of a short burst are never born anew.
+  void SetLongBurst(bool is_long) { is_long_burst_ = is_long; }
+  lease::Progress& progress() { return progress_; }
+
   // For a while, a request that has long waited for others gets BUSY when its turn comes.
   void ShedFollowers() { sheds_until_ = loop_.now() + 400ms; }
 
@@ -152,7 +156,7 @@ class Pipeline {
   void ReadByTransaction(PendingReply& read);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
-  void SendErase(PendingReply& pending_reply, std::string_view start, lease::Birth birth);
+  void SendErase(PendingReply& pending_reply, std::string_view start);
   void ReadFeed(PendingReply& pending_reply);
   void ListKeys(PendingReply& pending_reply);
   void FindCursor(PendingReply& pending_reply);
@@ -187,6 +191,7 @@ class Pipeline {
 
   // Its own requests do not count against its late writes, as they are ordered here.
   uint64_t party_ = loop_.Random();
+  lease::Progress progress_{origin_ != nullptr ? origin_->lease_periods.length() : 0ns};
   Window window_;
   LoadWindow load_window_;
   // The pending replies that follow others, in order. Nothing is retired before they have been
@@ -215,6 +220,7 @@ class Pipeline {
   bool refusing_ = false;
   bool cuts_erases_ = false;
   bool patient_ = false;
+  bool is_long_burst_ = false;
   bool may_block_ = true;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;

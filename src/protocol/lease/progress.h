@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "common/base/types.h"
+
+namespace weir::lease {
+
+// How a Redis connection's long work gets on. Such work outlasts its writes' due times, so they are
+// born anew at each sign of progress. But after a gap of a lease's length their client may have
+// given up, so those from before it keep their births. See journal/long-work-born-anew.md.
+class Progress {
+ public:
+  explicit Progress(Duration length) : length_(length) {}
+
+  void Note(Instant time) {
+    if (time >= last_ + length_) {
+      gap_start_ = last_;
+      gap_end_ = time;
+    }
+    Excuse(time);
+  }
+  // Until then it was the client that held the work up.
+  void Excuse(Instant time) { last_ = std::max(last_, time); }
+
+  Instant Renewed(Instant birth) const {
+    return birth + length_ > gap_end_ ? std::max(birth, last_) : birth;
+  }
+  // When a gap began that had not ended by `time`.
+  std::optional<Instant> GapAfter(Instant time, Instant now) const {
+    if (gap_end_ > time) return gap_start_;
+    return now >= last_ + length_ ? std::optional(last_) : std::nullopt;
+  }
+
+  // The client will send no more, and so may have given up.
+  void OnHangUp() { has_hung_up_ = true; }
+  bool has_hung_up() const { return has_hung_up_; }
+
+ private:
+  const Duration length_;
+  Instant last_;
+  Instant gap_start_;
+  Instant gap_end_;
+  bool has_hung_up_ = false;
+};
+
+}  // namespace weir::lease
