@@ -1,5 +1,7 @@
 # Fencing a node's own clients: terms, and deadlines by the owner's clock
 
+[Births](births.md) have since replaced the sessions and extensions below. The lease periods and the search for old input remain.
+
 ## The problem
 
 Epochs fence an owner's log, but not the same node's Redis port. A client sent `SET k started` to a frozen node, gave up, and wrote

@@ -1,4 +1,4 @@
-# A fence leaves a DELRANGE half done (open)
+# A fence left a DELRANGE half done
 
 **Found by** an independent tester (a model), who checked a record of requests.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The node sends one write for each range, all in the command's lease period. The fence refuses the next one.
 
-**Why it is open.** After the first range, `BUSY` would be false. `OK` needs the other writes to land after the fence, and the node cannot tell whether its client has given up and written those keys elsewhere.
+**Why it stayed open.** After the first range, `BUSY` would be false. `OK` needs the other writes to land after the fence, and the node cannot tell whether its client has given up and written those keys elsewhere.
 So both promises hold only if the ranges commit as one. One way was built, and the others were only considered.
 
 | Option | |
@@ -23,4 +23,8 @@ It also gives up the order that the manual promises, first keys first, and turns
 
 The reply is true, no write is lost, and sending the command again completes it.
 
-**Test.** `tests/test_open_fence.py`, expected to fail.
+## Under the rule for late writes
+
+The option that I had dismissed as helping only an idle cluster is now the rule, by interval and not by range: the later ranges are [cleared unless others have used those keys](../births.md) since the fence. If they have, `UNKNOWN` is the true answer, and the manual says so.
+
+**Test.** `test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses` in `tests/test_fencing.py`.

@@ -18,3 +18,7 @@ A test that is expected to fail shows it. The client can pause for 250 ms, or co
 **Cost.** None was measured. It is still an inference: a relay that trickles old input out in whole commands passes for a client that has caught up, as it already did with small commands.
 
 **Tests.** `src/proxy/resp/connection/fence_test.cc`.
+
+## Under the rule for late writes
+
+That client's input still counts as old for up to 16 MiB. But [old writes are now passed on](../births.md), and get `BUSY` only if others may have used their keys since the fence. On a lane that is busy with other keys, most still do after some seconds. The test is now an ordinary one.

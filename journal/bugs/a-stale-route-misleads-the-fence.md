@@ -1,4 +1,4 @@
-# A stale route misled the fence (partly open)
+# A stale route misled the fence
 
 **Found by** an independent tester (a model), who read the core. A developer (a model) reproduced it in the simulator.
 
@@ -30,3 +30,7 @@ Under a long lease it is also left if both copies move and are freed within 500 
 **Tests.** `src/testing/sim/scenarios/abandoned_writes_test.cc` has all four cases, which failed without their fixes, and `OpenBugNoneLandsIfTheirNodesHaveRestartedToo`. `src/protocol/lease/roll_call_test.cc` has the rules for silent nodes and missed sets.
 
 **A slip in the fix.** It subtracted three seconds from the time at which etcd was last heard, which may be the earliest time that there is. The build with UBSan caught the overflow in three scenarios of isolation.
+
+## Under the rule for late writes
+
+A write that the port has read [no longer depends on any replica set](../births.md), so the open test passes, as `NorIfTheirNodesHaveRestartedToo`. The named and freed sets stay, for the bytes that the network holds. For those alone, the cases above remain.

@@ -1,4 +1,4 @@
-# Large commands fence their own node (open)
+# Large commands fence their own node
 
 **Found by** an independent tester (a model), who tried to break [the fix for starved lanes](a-starved-lane-is-not-fenced.md).
 
@@ -14,12 +14,16 @@ A developer (a model) then took such a command's keys out of its connection's ha
 `src/proxy/resp/connection/window_test.cc` checks that. Beside three such `DEL`s, the six longest waits of a `PING` fell from 22 to 40 ms to 11 to 18. Beside `EXISTS` they fell from 26 to 37 ms to 20 to 28.
 `MSET` did not change, and `MSETNX` rose from 11 to 18 ms to 18 to 26, in one run on a crowded machine.
 
-**Why it is open.** With the lane on one core beside three busy programs, 4 of 36 `DEL`s were still refused, against 31 of 36 before. The rest of the time is spread evenly over a dozen passes, and the plan, the start and the reply are each one piece of work.
+**Why it stayed open.** With the lane on one core beside three busy programs, 4 of 36 `DEL`s were still refused, against 31 of 36 before. The rest of the time is spread evenly over a dozen passes, and the plan, the start and the reply are each one piece of work.
 A whole fix would move them to a worker thread, which needs a `Store` that takes steps ready encoded. That was not built. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
-
-**Test.** `tests/test_open_long_turns.py`, expected to fail.
 
 ## Under TSan
 
 Four tests with very large commands or pipelines got only `BUSY` under TSan, for a minute each. Their clusters now have a lease of 10 s in that build alone.
 The release and ASan builds pass them with the default lease. I considered counting a lane that is on the CPU as alive, but a long turn would then let an abandoned write land.
+
+## Under the rule for late writes
+
+Such a command may still fence its node. But a fence now [refuses only the writes whose keys others may have used](../births.md), and a long command is [born anew](../long-work-born-anew.md) while it does not stall its node. It has so many keys that almost any other use of its lane counts against it after a stall, so it may still get `BUSY` on a busy node that is short of CPU.
+
+**Test.** `test_large_deletes_succeed_although_they_stall_their_node` in `tests/test_fencing.py`.

@@ -113,9 +113,7 @@ class Writes::Write final : public PendingCall {
            writes_.loop_.now() < birth_.at + lease_periods.length();
   }
 
-  bool IsLongWork() {
-    return Renew() && ((is_long_ && !progress_->has_hung_up()) || IsPatient());
-  }
+  bool IsLongWork() { return Renew() && ((is_long_ && !progress_->has_hung_up()) || IsPatient()); }
 
   // True if it is to be sent again.
   bool OnLate() {

@@ -234,7 +234,9 @@ bool Connection::ShedsNext() {
 // its data, while holding back the second costs only its time.
 bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
 
-bool Connection::IsLongBurst() const { return session_.bulk == true || burst_.is_long(input_.size()); }
+bool Connection::IsLongBurst() const {
+  return session_.bulk == true || burst_.is_long(input_.size());
+}
 
 bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;

@@ -277,7 +277,8 @@ TEST_F(Fence, OnlyTheWritesOfALongPipelineAreBornAnewByItsReplies) {
       return Status{};
     };
     const Instant sent = rig_.loop.now();
-    for (int index = 0; index < count; ++index) peer_->unsent.Append("GET k\r\nINCR n\r\nMGET k n\r\n");
+    for (int index = 0; index < count; ++index)
+      peer_->unsent.Append("GET k\r\nINCR n\r\nMGET k n\r\n");
     Run(2s);
     EXPECT_TRUE(count == 20 ? birth == sent : birth > sent + 200ms) << count;
   }

@@ -29,8 +29,8 @@ bool MayBeCut(uint64_t size, const io::Stream::Inflow& inflow) {
 
 }  // namespace
 
-InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, const lease::Progress& progress, io::Stream& stream,
-                       Task on_moved)
+InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
+                       const lease::Progress& progress, io::Stream& stream, Task on_moved)
     : loop_(loop),
       lease_periods_(lease_periods),
       progress_(progress),

@@ -26,8 +26,8 @@ class InputFence {
   enum class Verdict : uint8_t { kBegin, kRefuse, kWait };
 
   // Without `lease_periods`, all input is current. `on_moved` runs when a verdict may have changed.
-  InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, const lease::Progress& progress, io::Stream& stream,
-             Task on_moved);
+  InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
+             const lease::Progress& progress, io::Stream& stream, Task on_moved);
 
   // No write that starts before the offset `judged` will be asked about. Returns the birth of
   // these bytes.

@@ -460,8 +460,8 @@ void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
   }
   store_.ActFor(party_);
   SetOrigin(request.birth, /*is_long=*/has_begun);
-  store_.Transact({&step, 1}, [this, &pending_reply, has_begun](
-                                  Status status, std::span<const Outcome> outcomes) {
+  store_.Transact({&step, 1}, [this, &pending_reply, has_begun](Status status,
+                                                                std::span<const Outcome> outcomes) {
     if (status.ok() && !outcomes[0].new_value.empty()) {
       if (!cuts_erases_) return SendErase(pending_reply, outcomes[0].new_value);
       status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
