@@ -305,6 +305,18 @@ TEST_F(Fence, AConnectionIsAnotherPartyAfterAWriteInDoubt) {
   EXPECT_NE(rig_.store.party, party);
 }
 
+TEST_F(Fence, NoCommandGoesOutInAnotherConnectionsName) {
+  FakeStore large_store;
+  Peer& other = rig_.peers.emplace_back();
+  const auto server = Server::Create(rig_.loop, rig_.store, {.store_for_large_reads = &large_store});
+  server->Accept(std::make_unique<FakeStream>(other));
+  const uint64_t party = rig_.store.party;
+  other.unsent.Append("SNAPSHOT OPEN a z\r\n");
+  Run(2ms);
+  EXPECT_EQ(rig_.store.snapshots.size(), 1);
+  EXPECT_NE(rig_.store.party, party);
+}
+
 TEST_F(Fence, ASearchDoesNotTakeItsOwnRestForABacklog) {
   Partition();
   for (int turn = 0; turn < 500; ++turn) {

@@ -353,9 +353,9 @@ void Pipeline::TryToSendEarly(PendingReply& read) {
 // The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
 Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
   const size_t load = pending_reply.kind == Kind::kExists ? load_ : pending_reply.load;
-  Store& store = !pending_reply.is_write() && load > Quota::kSmallSize ? large_store_ : store_;
-  store.ActFor(party_);
-  return store;
+  store_.ActFor(party_);
+  large_store_.ActFor(party_);
+  return !pending_reply.is_write() && load > Quota::kSmallSize ? large_store_ : store_;
 }
 
 void Pipeline::SetOrigin(lease::Birth birth, bool is_long) {

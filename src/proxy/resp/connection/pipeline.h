@@ -145,7 +145,7 @@ class Pipeline {
   void FinishRide(PendingReply& rider);
   void TryToSendEarly(PendingReply& read);
 
-  // It acts for this connection until another uses it.
+  // Both stores then act for this connection, until another uses them.
   Store& StoreFor(const PendingReply& pending_reply) const;
   void SetOrigin(lease::Birth birth, bool is_long);
   void ChangeParty();
