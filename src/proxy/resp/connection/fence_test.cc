@@ -308,7 +308,8 @@ TEST_F(Fence, AConnectionIsAnotherPartyAfterAWriteInDoubt) {
 TEST_F(Fence, NoCommandGoesOutInAnotherConnectionsName) {
   FakeStore large_store;
   Peer& other = rig_.peers.emplace_back();
-  const auto server = Server::Create(rig_.loop, rig_.store, {.store_for_large_reads = &large_store});
+  const auto server =
+      Server::Create(rig_.loop, rig_.store, {.store_for_large_reads = &large_store});
   server->Accept(std::make_unique<FakeStream>(other));
   const uint64_t party = rig_.store.party;
   other.unsent.Append("SNAPSHOT OPEN a z\r\n");
