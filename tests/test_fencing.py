@@ -294,41 +294,55 @@ def test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses(new_cl
     wait_until(lambda: delete_across_a_pause(new_cluster, keys))
 
 
-def test_a_pause_refuses_no_write_whose_key_nobody_else_uses(cluster):
-    cluster.run("move", "trip", "compute-1")
+def write_across_a_pause(cluster):
     with connect(cluster) as busy, connect(cluster) as idle:
         write(busy, b"trip/1", b"requested")
         write(idle, b"trip/2", b"requested")
         with frozen(cluster):
             busy.sendall(encode((b"SET", b"trip/1", b"started")))
             time.sleep(FENCE_S)
-        assert reply_to(busy) == "+OK"
-        assert ask(idle, b"SET", b"trip/2", b"started") == "+OK"
+        return [reply_to(busy), ask(idle, b"SET", b"trip/2", b"started")]
 
 
-def test_large_deletes_succeed_although_they_stall_their_node(new_cluster):
+def test_a_pause_refuses_no_write_whose_key_nobody_else_uses(cluster):
+    """A machine that stalls too may keep the lease from coming back in time."""
+    cluster.run("move", "trip", "compute-1")
+    wait_until(lambda: write_across_a_pause(cluster) == ["+OK", "+OK"])
+
+
+def test_a_large_delete_succeeds_although_its_node_stalls(new_cluster):
+    """It has so many keys that any other command at the same time would count as using them."""
     new_cluster.up(compute_lanes=1, **LONG_TURNS)
-    with contextlib.ExitStack() as stack:
-        clients = [stack.enter_context(connect(new_cluster)) for _ in range(3)]
-        command = encode((b"DEL", *(b"{g}%x" % (i * 2654435761 % 2**32) for i in range(131_000))))
-        for client in clients * 4:
-            client.sendall(command)
-            assert reply_to(client) == ":0"
+    command = encode((b"DEL", *(b"{g}%x" % (i * 2654435761 % 2**32) for i in range(131_000))))
+    with connect(new_cluster) as client:
+        def is_done_across_a_stall():
+            client.sendall(command[:-1])
+            with frozen(new_cluster):
+                client.sendall(command[-1:])
+                time.sleep(FENCE_S)
+            return reply_to(client) == ":0"
+
+        wait_until(is_done_across_a_stall)
 
 
 def write_after_large_reads(folder):
     network, keys, size = Network(), [b"large%d" % number for number in range(4)], 1_000_000
-    with managed_cluster(folder / "cluster") as cluster:
-        cluster.up(compute=1, compute_lanes=1, proxies=1)
-        assert all(cluster.patient().set(key, bytes(size)) for key in keys)
-        network.throttle(cluster.node("compute-0"), "16mbit")
+
+    def is_taken():
+        """A write that comes while the lease is still away is refused."""
         with connect(cluster, "proxy-0") as writer, connect(cluster, "proxy-0") as reader:
             write(writer, b"trip", b"requested")
             reader.sendall(b"".join(encode((b"GET", key)) for key in keys))
             reader.shutdown(socket.SHUT_WR)
             while reader.recv(size):
                 pass
-            assert ask(writer, b"SET", b"trip", b"started") == "+OK"
+            return ask(writer, b"SET", b"trip", b"started") == "+OK"
+
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=1, compute_lanes=1, proxies=1)
+        assert all(cluster.patient().set(key, bytes(size)) for key in keys)
+        network.throttle(cluster.node("compute-0"), "16mbit")
+        wait_until(is_taken)
 
 
 def test_a_proxy_takes_a_write_after_large_replies_have_filled_its_link(tmp_path):

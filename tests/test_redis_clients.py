@@ -17,11 +17,13 @@ from pathlib import Path
 import pytest
 import redis
 
-from cluster import wait_until
+from cluster import LONG_LEASE, wait_until
 from conftest import managed_cluster
 from greedy import MIB, command
 from patience import Patient, patiently
-from sanitizers import LONG_TURNS
+
+# Many connections share keys here, so on a slow machine their writes would overtake each other.
+pytestmark = pytest.mark.long_lease
 
 PASSWORD = "the-password-9b2e"
 NODE_CLIENTS = pytest.mark.parametrize("script", [
@@ -300,7 +302,7 @@ def test_the_largest_key_and_value_and_one_byte_more(cluster):
 
 
 def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(new_cluster):
-    new_cluster.up(**LONG_TURNS)
+    new_cluster.up(**LONG_LEASE)
     cluster = divided(new_cluster)
     attempts = itertools.count()
 

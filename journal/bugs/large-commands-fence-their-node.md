@@ -26,4 +26,4 @@ The release and ASan builds pass them with the default lease. I considered count
 
 Such a command may still fence its node. But a fence now [refuses only the writes whose keys others may have used](../births.md), and a long command is [born anew](../long-work-born-anew.md) while it does not stall its node. It has so many keys that almost any other use of its lane counts against it after a stall, so it may still get `BUSY` on a busy node that is short of CPU.
 
-**Test.** `test_large_deletes_succeed_although_they_stall_their_node` in `tests/test_fencing.py`.
+**Test.** `test_a_large_delete_succeeds_although_its_node_stalls` in `tests/test_fencing.py`.
