@@ -12,6 +12,7 @@ Putting off only the scans that cover the key was not built. It would have left 
 
 **Cost.** One small call every 20 ms from each lane with such a write to its owner, and for 5 s more if that falls silent.
 
-**What is left.** The reads still wait if the sender is fenced, stops or restarts, as the promise demands. They also wait if it has not heard from the owner for 5 s, or if either runs 0.4.0.
+**Replaced in 0.5.0.** [The rule for late writes](../late-writes.md) has no extensions, so this fix is gone. Reads of other keys, and scans that do not cover the key, now go on whatever becomes of the sender.
+The key's own reads wait, and so do `SCAN` and `DBSIZE` where they cover it. The new promise demands that: a client may give up on a write although its node is well, and a logged write cannot be withdrawn.
 
-**Tests.** `GivenUpWrite` in `src/client/writes/given_up_test.cc`, and `FencedWrites.TheSenderIsToldUntilItsWriteCommits`.
+**Tests.** `OverdueCommits` in `src/testing/sim/scenarios/overdue_commits_test.cc`.

@@ -8,12 +8,12 @@
 | --- | --- |
 | A node compared only a witness's last two readings. One from the midst of the pause split it into two harmless steps. | A reading is kept until a later one rules out a pause since then. |
 | A witness's first answer, which can show no pause, let the node renew its deadlines. | Only a later one lets a new reading of an owner's clock come into use. |
-| An owner checks deadlines by its own clock. After a pause it logged old writes on top of later ones, or behind reads that had missed them. | The lanes' clocks start anew after a pause, which voids all deadlines. `owner::PauseGate` covers the time until the node hears of it. |
+| An owner checks deadlines by its own clock. After a pause it logged old writes on top of later ones, or behind reads that had missed them. | The lanes' clocks start anew after a pause, which voids all deadlines. `owner::KeyUses` covers the time until the node hears of it. |
 | A process missed a pause during which all its witnesses were replaced. | A stretch that too few witnesses span counts as a pause. A proxy also reads two spare witnesses every five seconds. |
 | A witness on the same machine shared the pause, and ruled it out. | A compute node needs the word of two memory nodes. It answers a proxy only once it has that. |
 | Two witnesses shared the pause, and answered before the third. | Their word waits up to 10 ms for the node's other watchers, which are in different zones where there are any. One that has fallen further behind is not waited for. |
 
-**The gate.** An old write that is logged just after a pause does no harm unless a later request has come to its keys first. So of two such requests the second waits for a reading of the memory nodes' clocks.
+**The gate.** Since 0.5.0 it goes [by key and sender](../late-writes.md#stopped-clocks), where it went by group. An old write that is logged just after a pause does no harm unless a later request has come to its keys first. So of two such requests the second waits for a reading of the memory nodes' clocks.
 Scans and range deletes count for all keys of the lane, and so does a take-over.
 
 **Not chosen.** To hold only the writes from the owner's own machine would miss a remote sender that is fenced during the pause, and a read that passes an uncommitted write.
