@@ -59,7 +59,8 @@ A write states its due time by its owner's clock, so it waits for a reading that
 - How long a write is overdue is a hint on the wire, and a connection that is still being made leaves hints out. The write would have passed for timely, so it waits for the connection.
 - With memory nodes 400 ms away, the confirmation outlasted a write's patience of 1 s. The simulator showed that, and the patience now grows by one lease.
 
-An owner of 0.4.1 is sent the due time as its deadline, and no write that is overdue. So it is as safe as before, but a write that takes over 90 ms gets `BUSY` there until that node is upgraded.
+An owner of 0.4.1 is sent the due time as its deadline. I first refused every overdue write for it, and a load through a new proxy then lost 26,534 of 30,000 writes in one run of three on a crowded machine.
+Now an overdue write of the current lease period gets the lease's expiry, which is as safe as that release was. A write that always takes such an owner over 70 ms is refused until it is upgraded, as nothing extends a deadline.
 
 ## Who counts as another
 

@@ -40,4 +40,4 @@ My first version failed too, as it let a port that was paused with its clock ren
 - An owner's silence of 90 ms now ends a load's progress. Up to 16 MiB of it are then judged as late, and get `BUSY` where others use their keys. Before, only the port's own silence did that, and refused them all.
 - A write that needs over 90 ms to cross the link to its owner is always late.
 
-A form of `DELRANGE` that clears one range and replies with the next key was not built. A pause no longer leaves the command half done unless others use its keys, and sending it again completes it.
+A form of `DELRANGE` that clears one range and replies with the next key was not built. A pause no longer leaves the command half done unless others may have used its keys, and sending it again completes it.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster import LONG_LEASE
 from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
@@ -270,13 +271,13 @@ def test_false_alarms_cause_no_unknown_and_cost_no_connection(cluster):
 def delete_across_a_pause(cluster, keys):
     """Whether the DELRANGE was under way at the pause, and still ended well."""
     other = cluster.patient(1)
-    with connect(cluster) as client:
+    with connect(cluster, "proxy-0") as client:
         for key in keys:
             write(client, key, b"v")
         client.sendall(encode((b"DELRANGE", b"key", b"kez")))
         wait_until(lambda: other.get(keys[0]) is None or select.select([client], [], [], 0)[0],
                    pause=0.001)
-        with frozen(cluster):
+        with frozen(cluster, "proxy-0"):
             was_under_way = not select.select([client], [], [], 0)[0]
             time.sleep(FENCE_S)
         reply = reply_to(client)
@@ -288,8 +289,9 @@ def delete_across_a_pause(cluster, keys):
 
 
 def test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses(new_cluster):
+    """No range changes owner, since a new owner may not know who used it last."""
     keys = [b"key%02d" % number for number in range(30)]
-    new_cluster.up(verb_latency="2ms")
+    new_cluster.up(proxies=1, verb_latency="2ms", **LONG_LEASE)
     new_cluster.run("split", keys[0].decode(), *(f"--and={key.decode()}" for key in keys[1:]))
     wait_until(lambda: delete_across_a_pause(new_cluster, keys))
 

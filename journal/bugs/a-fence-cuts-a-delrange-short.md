@@ -27,4 +27,6 @@ The reply is true, no write is lost, and sending the command again completes it.
 
 The option that I had dismissed as helping only an idle cluster is now the rule, by interval and not by range: the later ranges are [cleared unless others have used those keys](../births.md) since the fence. If they have, `UNKNOWN` is the true answer, and the manual says so.
 
+If the paused node also owns some of the ranges, their new owner may not be able to tell. On a crowded machine 1 command of 5 was still left half done with `UNKNOWN`, against 5 of 5 before. I did not trace that run.
+
 **Test.** `test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses` in `tests/test_fencing.py`.

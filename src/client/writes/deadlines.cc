@@ -13,7 +13,7 @@ constexpr Duration kSlowReading = 10ms;
 constexpr Duration kPeriodAfterSlowReading = 25ms;
 // A process without a lease may never get a reading confirmed.
 constexpr Duration kConfirmationPatience = 250ms;
-// An older lane logs no write that is overdue.
+// An older lane knows no uses, so it is given the lease's expiry for a write that is overdue.
 constexpr uint16_t kOverdueWireVersion = 14;
 
 }  // namespace
@@ -42,14 +42,17 @@ Deadlines::Verdict Deadlines::For(Link& link, lease::Birth birth, Deadline& dead
                                             ? standing.expiry
                                             : lease_periods_.ExpiryOf(birth.lease_period);
   if (!expiry) return Verdict::kRefuse;
-  const Instant due = std::min(*expiry, birth.at + lease_periods_.length());
+  Instant due = std::min(*expiry, birth.at + lease_periods_.length());
   const Instant now = loop_.now();
   Lane& lane = lanes_[&link];
   if (lane.read_at < now - kReadingAgeMax) lane.clock = {};
   const lease::Reading* reading = lane.clock.InUse(standing.confirmed);
   // Until the lane's version is known, a call would leave out that the write is overdue.
   if (reading == nullptr || (due < now && !link.caller().connected())) return Await(link, lane);
-  if (due < now && link.caller().wire_version() < kOverdueWireVersion) return Verdict::kRefuse;
+  if (due < now && link.caller().wire_version() < kOverdueWireVersion) {
+    if (birth.lease_period != standing.lease_period) return Verdict::kRefuse;
+    due = *expiry;
+  }
   deadline.time = reading->LeastAt(std::max(due, now));
   if (due < now) deadline.overdue_us = (now - due + (now - due) / 1000) / 1us + 1;
   if (now >= lane.next_reading) Read(link, lane, Need::kAhead);

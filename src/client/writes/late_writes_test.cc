@@ -142,15 +142,19 @@ TEST_F(LateWrites, ANewConnectionDoesNotHideThatOneIsOverdue) {
   EXPECT_LE(last_due, birth.at + kLength);
 }
 
-TEST_F(LateWrites, AnOwnerOfTheLastReleaseIsSentNoneThatIsOverdue) {
+TEST_F(LateWrites, AnOwnerOfTheLastReleaseGetsOnlyThoseOfTheCurrentLeasePeriod) {
   is_contended = false;
   loop.wire_version = io::kWireVersionMin;
   loop.Break("a");
   loop.RunFor(10ms);
   EXPECT_EQ(Await(Send("k", "timely")), kOk);
   origin.birth.at -= kLength;
-  EXPECT_EQ(Await(Put("k", "late")), kBusy);
-  EXPECT_EQ(data["k"], "timely");
+  EXPECT_EQ(Await(Put("k", "slow")), kOk);
+  EXPECT_GT(last_due, loop.now());
+  EXPECT_LE(last_due, lease.standing().expiry);
+  FallSilent(200ms);
+  EXPECT_EQ(Await(Put("k", "old")), kBusy);
+  EXPECT_EQ(data["k"], "slow");
 }
 
 TEST_F(LateWrites, OneThatAwaitsASilentLanesClockFindsItsSuccessor) {

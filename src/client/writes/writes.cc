@@ -94,9 +94,9 @@ class Writes::Write final : public PendingCall {
   // Sets the next attempt's deadline, or fences the write. False if it must wait for either.
   bool TryToDate() {
     if (!has_birth() || withdrawn()) return true;
-    const bool is_renewed = Renew();
+    Renew();
     const Deadlines::Verdict verdict = writes_.deadlines_->For(*owner_, birth_, deadline_);
-    fenced_ |= verdict == Deadlines::Verdict::kRefuse && !is_renewed;
+    fenced_ |= verdict == Deadlines::Verdict::kRefuse;
     if (verdict == Deadlines::Verdict::kSend || fenced_) return true;
     // With far memory nodes, a reading takes up to a lease's length to be confirmed.
     patience_.waiting = std::clamp(kRefusedPatience + writes_.origin_->lease_periods.length(),
@@ -130,11 +130,6 @@ class Writes::Write final : public PendingCall {
   }
 
   bool withdrawn() const { return uncertain_ && (fenced_ || denial_ != nullptr); }
-
-  std::string_view WhyFenced() const {
-    return birth_.lease_period == writes_.origin_->lease_periods.current() ? wire::Write::kOvertaken
-                                                                           : kFenced;
-  }
 
   // Whether it would rather wait for a busy owner than be refused.
   bool IsPatient() const {
@@ -267,7 +262,7 @@ class Writes::Write final : public PendingCall {
   }
 
   void OnGivenUp(Code code, std::string_view why) override {
-    if (!uncertain_) return End(ToStatus(code, fenced_ ? WhyFenced() : why));
+    if (!uncertain_) return End(ToStatus(code, fenced_ ? kFenced : why));
     unknown_writes.Add();
     given_up_ = true;
     writes_.NoteUnknown(*this);
@@ -276,8 +271,7 @@ class Writes::Write final : public PendingCall {
 
   void EndAsRefused() {
     const std::unique_ptr<std::string> denial = std::move(denial_);
-    End(denial ? ToStatus(Code::kDenied, *denial)
-               : ToStatus(Code::kBusy, fenced_ ? WhyFenced() : ""));
+    End(denial ? ToStatus(Code::kDenied, *denial) : ToStatus(Code::kBusy, fenced_ ? kFenced : ""));
   }
 
   // May destroy this write.
