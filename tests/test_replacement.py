@@ -210,6 +210,9 @@ def test_a_freed_copy_keeps_two_stale_ones_from_being_served(new_cluster, tmp_pa
     shutil.move(tmp_path / "old", cluster.node("memory-2")["data_dir"])
     for name in ("etcd-0", "memory-0", "memory-1", "memory-2", "compute-0"):
         cluster.start(name)
+    # Once the operator has vouched, only the removal mark keeps the ranges closed.
+    wait_until(lambda: "--trust-disks" in str(cluster.status()["problems"]))
+    assert "no progress" in cluster.run("recover", "--trust-disks", check=False).stderr
     with pytest.raises(redis.ResponseError, match="BUSY"):
         cluster.redis().get("a0")
     up_on_trust(cluster)
