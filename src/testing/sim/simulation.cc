@@ -28,6 +28,7 @@ constexpr int kRoundCountMax = 10;
 Counter healings_without_exile("weir_sim_healings_without_exile_total",
                                "Runs that healed while a memory node stayed away.");
 
+Counter trusted_disks("weir_sim_trusted_disks_total", "Simulated nodes that were vouched for.");
 Counter accepted_losses("weir_sim_accepted_losses_total", "Simulated ranges that were reopened.");
 Counter returns_of_given_up("weir_sim_returns_of_given_up_total",
                             "Runs in which several nodes were given up, and returned.");
@@ -206,11 +207,14 @@ class Simulation {
   }
 
   void Heal() {
+    const bool needs_trust =
+        !settings_.beyond_promises && world_.chance().OneIn(4) && nemesis_.CutPowerAndLoseMarks();
     world_.Note("the storm is over");
     world_.Calm();
     for (const auto& client : clients_) client->Allow(0, {});
     Await([this] { return nemesis_.AllUp() ? "" : "a node did not stop or start"; });
     Await([this] { return world_.now() > world_.disturbed_until() ? "" : "faults go on"; });
+    if (needs_trust) TrustDisks();
     settings_.beyond_promises ? Recover() : SeeToExile();
     AwaitHealth();
     AwaitAnswers();
@@ -239,6 +243,12 @@ class Simulation {
       world_.RunUntil(world_.now() + 2ms);
     }
     return true;
+  }
+
+  void TrustDisks() {
+    for (const Duration end = world_.now() + kWaitMax; world_.now() < end && !HealsWithin(200ms);) {
+      trusted_disks.Add(operator_.TrustDisks());
+    }
   }
 
   // While one member is away, another that has crashed cannot regain its vote. The first must then

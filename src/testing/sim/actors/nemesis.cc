@@ -16,6 +16,7 @@ Counter full_disks("weir_sim_full_disks_total", "Simulated disks that others fil
 Counter exiles("weir_sim_exiles_total", "Simulated memory nodes that stayed away.");
 Counter declared_lost("weir_sim_declared_lost_total", "Simulated runs of `weir node lost`.");
 Counter excess_losses("weir_sim_excess_losses_total", "Simulated losses beyond the promises.");
+Counter lost_marks("weir_sim_lost_marks_total", "Simulated restarts without a mark in etcd.");
 Counter old_disks("weir_sim_old_disks_total", "Simulated restarts on an old disk.");
 
 }  // namespace
@@ -251,6 +252,17 @@ void Nemesis::TakeDown(size_t memory, bool cleanly, bool declare_lost) {
   planner_.SetLost(victim.node->name(), declare_lost);
 }
 
+bool Nemesis::CutPowerAndLoseMarks() {
+  if (!settings_.replica.ack_disk || exile_ || !AllUp() || !planner_.founded()) return false;
+  world_.Note("all memory nodes lose power, and etcd loses their marks");
+  for (size_t memory = 0; memory < victims_.size(); ++memory) {
+    lost_marks.Add();
+    CrashMemory(memory, /*cut_power=*/true);
+    victims_[memory].node->set_mark({.is_missing = true});
+  }
+  return true;
+}
+
 void Nemesis::CrashMemory(size_t memory, bool cut_power) {
   if (!Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) return;
   MemoryNode& node = *victims_[memory].node;
@@ -330,6 +342,14 @@ void Nemesis::LoseDisk(size_t memory) {
     const size_t kept = chance_.Below(disks.size());
     world_.Note("but keeps its {} disk", kept == 0 ? "data" : "journal");
     disks[kept].reset();
+  }
+  if (chance_.OneIn(3)) {
+    const bool keeps_disks = chance_.OneIn(2);
+    world_.Note("etcd loses its mark{}", keeps_disks ? ", but it keeps its disks after all" : "");
+    lost_marks.Add();
+    node->set_mark({.is_missing = true});
+    if (keeps_disks) disks.clear();
+    backups.clear();  // A real mark would name their folders or doubt, which this one cannot.
   }
   node->ReplaceDisks(std::move(disks));
   StartLater(memory);

@@ -33,6 +33,9 @@ class Nemesis {
   // For a calm world. The node stays down until it is restarted.
   void TakeDown(size_t memory, bool cleanly, bool declare_lost);
   void Restart(size_t memory);
+  // Every memory node loses power, and etcd its marks. False, with no effect, if that would be a
+  // loss.
+  bool CutPowerAndLoseMarks();
 
  private:
   struct Victim {

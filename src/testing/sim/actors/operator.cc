@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "control/recovery/reopening.h"
 #include "control/view/closure.h"
+#include "protocol/wire/mark_calls.h"
 
 namespace weir::sim {
 namespace {
@@ -103,6 +104,22 @@ void Operator::RetireSilentNodes() {
     WEIR_CHECK(node->process() == nullptr);
     node->ReplaceDisks(node->EmptyDisks());
   }
+}
+
+size_t Operator::TrustDisks() {
+  Look();
+  const std::set<std::string> nodes = control::NodesToTrust(state_, survey_, cluster_view_);
+  for (const std::string& node : nodes) {
+    world().Note("vouches for the disks of {}", node);
+    bool done = false;
+    loop_.Post([&] {
+      node_client_.Call(control::NodeClient::EndpointOf(state_.members.at(node)),
+                        wire::TrustDisks{survey_.FindInventory(node)->continuity.boot_id()},
+                        [&](const auto& /*result*/) { done = true; });
+    });
+    Await(done);
+  }
+  return nodes.size();
 }
 
 absl::Status Operator::AcceptLoss(OnLoss on_loss) {

@@ -32,6 +32,8 @@ class Operator final : public Node {
   // Asks the key's owner, unless the last look shows it done. Returns whether it does.
   bool Split(const std::string& key);
 
+  // One round of `weir recover --trust-disks`. Returns how many nodes it vouched for.
+  size_t TrustDisks();
   // Fails as the command does.
   absl::Status AcceptLoss(OnLoss on_loss);
 

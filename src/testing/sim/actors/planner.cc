@@ -69,7 +69,7 @@ std::string Describe(const Descriptor& range) {
 }
 
 std::string DescribeStandings(const std::vector<wire::ReplicaSummary>& replicas) {
-  constexpr std::array kNames = {"voter", "restarted", "forgetful", "empty"};
+  constexpr std::array kNames = {"voter", "restarted", "forgetful", "empty", "unvouched"};
   std::string text;
   for (const wire::ReplicaSummary& replica : replicas) {
     text += fmt::format(" {:04x}.. {}", replica.route.range.id >> 48,

@@ -371,7 +371,8 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
     if (!other || other->buried ||
         std::max(other->history.rank(), other->removal_mark) > stale.history.rank())
       continue;
-    const bool forgetful = other->standing == Standing::kForgetful;
+    const bool forgetful =
+        other->standing == Standing::kForgetful || other->standing == Standing::kUnvouched;
     const bool suspect = forgetful || (other->empty() && !copy.NeverHadIt());
     const bool lost_nothing = NodeAt(IndexOf(name)).loss_count() == 0;
     ++outranked;
