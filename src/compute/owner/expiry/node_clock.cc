@@ -48,8 +48,8 @@ void NodeClock::Ask() {
     is_starting_ = result.ok() && reply.starting.value;
     if (result.ok() && reply.IsSane() && !is_starting_) {
       failed_at_.reset();
-      const ClockReading reading{Duration(reply.wall_time.value),
-                                 Duration(reply.steady_time.value)};
+      const ClockReading reading{Duration(reply.wall_time.value), Duration(reply.steady_time.value),
+                                 reply.basis.value == wire::TimeBasis::kKept};
       answer_ = {reading, asked, own_wall_time};
       AskSince(wanted_);
     } else {
@@ -68,10 +68,10 @@ std::optional<ClockReading> NodeClock::Guess() {
   if (age > kAgeWanted && !asking_since_) AskSince(all_.Now());
   if (!answer_ || age > kAgeMax) return std::nullopt;
   const Duration passed = age + age / kDriftDivisor;
-  const auto [wall, steady] = answer_->reading;
+  const auto [wall, steady, is_kept] = answer_->reading;
   // A steady time that lags runs twice as fast.
   return ClockReading{wall + passed,
-                      std::clamp(wall + passed, steady + passed, steady + 2 * passed)};
+                      std::clamp(wall + passed, steady + passed, steady + 2 * passed), is_kept};
 }
 
 }  // namespace weir::owner

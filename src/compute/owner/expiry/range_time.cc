@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/counter.h"
+#include "protocol/wire/operations.h"
 
 namespace weir::owner {
 namespace {
@@ -35,6 +36,13 @@ TimeSpan RangeTime::At(TimeSpan clocks) const {
   clocks.latest = std::max(clocks.latest, logged);
   clocks.disputed = std::min(clocks.disputed, clocks.latest - clocks.earliest) + lead;
   return clocks;
+}
+
+// If this lane's clock is wrong, a key is put that has expired already, and its first reader asks.
+bool RangeTime::IsNeededFor(const Operation& step) const {
+  if (step.expiry != Operation::Expiry::kAt) return wire::SetsDeadline(step);
+  return std::cmp_less_equal(step.expiry_ms, log_.state().time) ||
+         step.expiry_ms <= Duration(lane_.loop.WallTime()) / 1ms;
 }
 
 UnixMs RangeTime::GuessLead() const {

@@ -19,6 +19,9 @@ class RangeTime {
   ReplicaClocks& clocks() { return clocks_; }
   // The range's time, given the clocks'. It never goes back.
   TimeSpan At(TimeSpan clocks) const;
+  // Whether a write must ask for the time to set that step's deadline. A Unix time that lies ahead
+  // needs none.
+  bool IsNeededFor(const Operation& step) const;
   // How far the logged time seems to be ahead of the clocks, and how far doubt keeps it behind
   // them.
   UnixMs GuessLead() const;

@@ -32,6 +32,7 @@ std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
   });
   std::optional<TimeSpan> span = vote.Result();
   if (!span) return span;
+  if (more_will_answer && !vote.has_kept_time()) return std::nullopt;
   // A key would be late by the span's width, so one more answer is worth as long a wait.
   const auto waited = static_cast<UnixMs>((lane_.loop.now() - moment.at) / 1ms);
   if (more_will_answer && span->latest - span->earliest > kWidthUsual + waited) return std::nullopt;

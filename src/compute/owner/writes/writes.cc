@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <functional>
 #include "common/base/check.h"
+
 #include "common/base/counter.h"
 #include "protocol/wire/operations.h"
 
@@ -288,7 +290,7 @@ void Writes::Admit(Requester to, const wire::Write& request, std::span<const Ope
   const std::string_view key = operations.front().key;
   const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (std::ranges::all_of(operations, wire::IsBlind) &&
-      std::ranges::none_of(operations, wire::SetsDeadline) &&
+      std::ranges::none_of(operations, std::bind_front(&RangeTime::IsNeededFor, &time_)) &&
       (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfLate(to, request, operations, place))
       return;

@@ -27,7 +27,7 @@ Duration UpperMedian(std::vector<Duration> times) {
 
 void SteadyTime::Resume(const io::Loop& loop, std::optional<Duration> saved) {
   const std::lock_guard lock(mutex_);
-  uptime_ = loop.Uptime();
+  started_at_ = uptime_ = loop.Uptime();
   time_ = saved.value_or(Duration(loop.WallTime()));
   saved_ = saved.value_or(Duration{});
   basis_ = saved ? TimeBasis::kResumed : TimeBasis::kGuessed;
@@ -55,7 +55,8 @@ void SteadyTime::Advance(const io::Loop& loop) {
   const Duration step_max = std::min(passed, kPeriod);
   time_ = std::clamp(wall_, time_ + passed - step_max, time_ + passed + step_max);
   // Not only at the start, as a time server may set the clock right a little later.
-  if (basis_ == TimeBasis::kResumed && time_ < wall_ && wall_ <= time_ + kStopMax) time_ = wall_;
+  const Duration stop_length = wall_ - (uptime_ - started_at_) - saved_;
+  if (basis_ == TimeBasis::kResumed && stop_length <= kStopMax) time_ = std::max(time_, wall_);
 }
 
 wire::ReadClock::Reply SteadyTime::Read(const io::Loop& loop) {

@@ -54,7 +54,8 @@ class SteadyTime {
   // The two clocks, when the time was last advanced.
   Duration wall_{};
   Duration uptime_{};
-  Duration saved_{};  // At the start.
+  Duration saved_{};       // At the start.
+  Duration started_at_{};  // An uptime.
   wire::TimeBasis basis_ = wire::TimeBasis::kGuessed;
   bool starting_ = true;
   Duration follows_from_ = Duration::min();  // An uptime.

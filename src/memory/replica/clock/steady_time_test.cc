@@ -69,6 +69,8 @@ TEST_F(SteadyTimeTest, AStartBelievesTheWallClockOnlyOverAShortStop) {
   EXPECT_EQ(Error(), 0s);
   Start(0s, -11min);
   EXPECT_EQ(Error(), -11min);
+  Run(2min);
+  EXPECT_EQ(Error(), -9min);
   Start(-1h, -5s);
   EXPECT_EQ(Error(), -5s);
   loop.clock_error = 0s;

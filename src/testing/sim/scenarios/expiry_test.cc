@@ -200,6 +200,23 @@ TEST_F(Scenario, AKeyLivesItsTimeAfterTheOwnerStoodStillWithItsClocks) {
   ExpectLifeOf(scene, 4s);
 }
 
+TEST_F(Scenario, ADeadlineThatIsAUnixTimeTakesNoRoundTripOfItsOwn) {
+  Scene scene(3);
+  for (const size_t index : {0, 1, 2})
+    scene.network().SetLag(scene.memory(index).host(), scene.compute().host(), 2ms);
+  scene.Put("other", "v");
+  const Duration began = scene.now();
+  Operation put =
+      Expiring("k", "v", ceil<std::chrono::milliseconds>(kWallTimeAtStart + began + 1s));
+  put.expiry = Expiry::kAt;
+  ASSERT_EQ(scene.WriteEach({put}).size(), 1);
+  EXPECT_LT(scene.now() - began, 4ms);
+  scene.Pass(began + 980ms - scene.now());
+  EXPECT_EQ(scene.Get("k"), "v");
+  scene.Pass(25ms);
+  EXPECT_EQ(scene.Get("k"), "no value");
+}
+
 TEST_F(Scenario, APastStallOfTheReplicasLengthensNoLife) {
   Scene scene(3);
   scene.Put("other", "v");
@@ -516,6 +533,20 @@ TEST_F(Scenario, TwoThatStartTogetherFiveMinutesAheadTakeTheTimeOfTheThird) {
   }
   ChangeOwner(scene);
   for (int count = 0; count < 50; ++count, scene.Pass(100ms)) ASSERT_EQ(scene.Get("k"), "v");
+}
+
+TEST_F(Scenario, NorDoTwoThatHearNoPeerOutvoteItAtTheOwner) {
+  Scene scene(3);
+  FinishUpgrade(scene);
+  ASSERT_EQ(scene.Write({Expiring("k", "v", 2min)}), Code::kOk);
+  for (const size_t index : {0, 1}) {
+    for (const size_t other : {1, 2}) scene.CutOff(scene.memory(index), scene.memory(other), 1h);
+  }
+  RestartWithClocksOffBy(scene, {0, 1}, 5min);
+  for (int count = 0; count < 20; ++count, scene.Pass(500ms)) {
+    scene.Freeze(2, 0s, 50ms);
+    ASSERT_EQ(scene.Get("k"), "v");
+  }
 }
 
 TEST_F(Scenario, ANodeThatStoodStillWithItsClocksTakesTheTimeOfItsPeers) {
