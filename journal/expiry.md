@@ -40,7 +40,7 @@ A read of several pages or ranges cannot start again whenever it meets such a ke
 The first idea was to cap the owner's clock by the median of the replicas'. That misses half the problem. An owner whose clock is *behind* turns `EX 60` into a deadline that has already passed. So both
 the deadline and the time come from the median.
 
-At first the owner kept readings for up to 30 s, advanced them by its own clock, and voted for a replica that was away. [Both let one machine expire keys early](bugs/one-machines-clock-expires-keys-early.md), so it now asks each time.
+At first the owner kept readings for up to 30 s, advanced them by its own clock, and voted for a replica that was away. [Both let one machine expire keys early](bugs/one-machines-clock-expires-keys-early.md), so it now asks each time. [An attempt to spare that](presumed-lives.md) was dropped. Since 0.5.0 the memory nodes [keep one steady time](steady-time.md).
 
 ## Range deletes
 

@@ -1,6 +1,8 @@
 # A key kept a late deadline for good
 
-**Status: fixed, but for three clocks that are wrong alike.** A developer (a model) noted it as the cost of [the fix for early expiry](one-machines-clock-expires-keys-early.md).
+**Status: fixed.** The last case, three clocks that are wrong alike, ended in 0.5.0 with [a steady time that outlasts a restart](../steady-time.md). The rest of this note describes 0.4, and some of the tests that it names have gone or have new names.
+
+A developer (a model) noted it as the cost of [the fix for early expiry](one-machines-clock-expires-keys-early.md).
 
 **How it showed.** One replica was away, and another's clock was three hours ahead. A lock of 600 s lasted over three hours, also once all was mended. A forward leap of two clocks did the same.
 

@@ -1,6 +1,6 @@
 # One read carried a wrong time into another range, and erased its keys
 
-**Status: fixed, at a cost that is an open bug.** A read now makes a key early by no more than the clocks have been wrong, as [two wrong clocks](two-wrong-clocks-harm-later-keys.md) do without it.
+**Status: fixed.** Since 0.5.0 all ranges go by [one steady time](../steady-time.md), so no range takes another's word, and the refusals under right clocks have ended. The rest of this note describes 0.4, and some of the tests that it names have gone or have new names.
 
 **Found by** an independent tester (a model), on the fixes to the core.
 

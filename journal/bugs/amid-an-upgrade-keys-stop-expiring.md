@@ -1,6 +1,6 @@
 # Amid the upgrade from 0.3.0, one dead memory node stopped expiry
 
-**Status: fixed.**
+**Status: fixed.** The fix and its cost [went in 0.5.0](../steady-time.md). The rest of this note describes 0.4, and some of the tests that it names have gone or have new names.
 
 **Found by** an independent tester (a model), on the fixes to the core.
 

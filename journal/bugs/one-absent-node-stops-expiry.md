@@ -1,6 +1,6 @@
 # With one memory node away, keys stopped expiring
 
-**Status: fixed.** It came with 0.4.0, from [the rule that a time needs a witness](two-wrong-clocks-harm-later-keys.md#a-start-hid-the-leap).
+**Status: fixed.** It came with 0.4.0, from [the rule that a time needs a witness](two-wrong-clocks-harm-later-keys.md#a-start-hid-the-leap). That rule and this fix [went in 0.5.0](../steady-time.md). The rest of this note describes 0.4, and some of the tests that it names have gone or have new names.
 
 **Found by** an independent tester (a model), on clients.
 

@@ -28,7 +28,7 @@ Old readings still serve one purpose: a read guesses from them whether a deadlin
 - Dropping readings when the lease lapses. A machine that stood still with its clocks does not know of that in time.
 - Letting the owner break a tie if it is on another machine. No node can be sure of that in a container.
 
-**Cost.** A write that sets a deadline takes one more round trip, and queues in its group like a write that must read. So does an increment of a cached counter in a range with deadlines. Other writes that read ask beside their read.
+**Cost.** A write that sets a time to live [takes one more round trip](../presumed-lives.md), and queues in its group like a write that must read. So does an increment of a cached counter in a range with deadlines. Other writes that read ask beside their read.
 Each time record takes one more round trip too.
 
 `weir bench --shape expiring` ran twice on each build, at 20,000 SETs a second, on a machine that was far overloaded. The compute node's CPU seconds for a million operations rose from 7.5 and 6.8 to 8.9 and 8.7.

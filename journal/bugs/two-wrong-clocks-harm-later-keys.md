@@ -1,6 +1,6 @@
 # Two wrong clocks erased keys, even after they were mended
 
-**Status: bounded.** Keys are still erased if all three replicas start with clocks that are ahead, and the owner's is too.
+**Status: bounded.** Since 0.5.0 [the steady time outlasts a restart](../steady-time.md), which replaced the witnesses. No start erases keys by the whole error any more. The rest of this note describes 0.4, and some of the tests that it names have gone or have new names.
 
 **Found by** an independent tester (a model), on expiry.
 
