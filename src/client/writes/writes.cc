@@ -30,10 +30,6 @@ constexpr uint64_t kShrinkPeriod = 65536;
 Counter unknown_writes("weir_client_unknown_writes_total",
                        "Writes whose outcome was never learnt.");
 
-wire::SenderClocks ClocksOf(const io::Loop& loop) {
-  return {loop.WallTime(), static_cast<uint64_t>(loop.ExactNow().time_since_epoch().count())};
-}
-
 }  // namespace
 
 class Writes::Write final : public PendingCall {
@@ -50,7 +46,6 @@ class Writes::Write final : public PendingCall {
         began_(writes.loop_.now()),
         barrier_(writes.BarrierFor(steps)),
         puts_(wire::HasPut(steps)),
-        counts_life_(std::ranges::any_of(steps, wire::CountsLife)),
         is_long_(writes.origin_ != nullptr && writes.origin_->is_long) {
     may_shed_ = true;
     Buffer& scratch = writes.scratch_;
@@ -188,23 +183,21 @@ class Writes::Write final : public PendingCall {
     if (is_resent_) writes_.resent_size_ += operations_.size();
     const bool insists = (is_long_ || step_count_ > 1) && IsLongWork();
     return caller.Call(
-        wire::Write{
-            .client = writes_.client_,
-            .number = number_,
-            .floor_distance = number_ - writes_.lowest_->number_,
-            .after_distance = number_ - sent_after_,
-            .operations = operations_,
-            .party = party_,
-            // The owner would log a refusal, after which it cannot be sent again.
-            .in_doubt = uncertain_ && !IsPatient(),
-            .lease_period = birth_.lease_period,
-            .deadline = deadline_.time,
-            .withdrawn = withdrawn(),
-            .unreached = has_birth() ? writes_.deadlines_->UnreachedIn(birth_.lease_period)
-                                     : std::vector<std::string>(),
-            .overdue_us = {deadline_.overdue_us},
-            .insists = {insists},
-            .sender_clocks = {counts_life_ ? ClocksOf(writes_.loop_) : wire::SenderClocks{}}},
+        wire::Write{.client = writes_.client_,
+                    .number = number_,
+                    .floor_distance = number_ - writes_.lowest_->number_,
+                    .after_distance = number_ - sent_after_,
+                    .operations = operations_,
+                    .party = party_,
+                    // The owner would log a refusal, after which it cannot be sent again.
+                    .in_doubt = uncertain_ && !IsPatient(),
+                    .lease_period = birth_.lease_period,
+                    .deadline = deadline_.time,
+                    .withdrawn = withdrawn(),
+                    .unreached = has_birth() ? writes_.deadlines_->UnreachedIn(birth_.lease_period)
+                                             : std::vector<std::string>(),
+                    .overdue_us = {deadline_.overdue_us},
+                    .insists = {insists}},
         [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
 
@@ -327,7 +320,6 @@ class Writes::Write final : public PendingCall {
   bool is_resent_ = false;  // It counts in Writes::resent_size_.
 
   bool puts_;
-  bool counts_life_;
   bool is_long_;
   bool fenced_ = false;    // No owner could tell whether it was overtaken.
   bool was_late_ = false;  // Another party's request overtook it, and it was born anew.

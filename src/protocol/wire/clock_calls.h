@@ -27,9 +27,7 @@ struct ReadClock {
     Since<14, TimeBasis, IfUnknown::kOmit> basis;
     // The node has yet to ask its peers, so no owner may go by its time.
     Since<14, bool, IfUnknown::kOmit> starting;
-    // In nanoseconds from its machine's start. It tells the caller whether they share that machine.
-    Since<14, uint64_t, IfUnknown::kOmit> monotonic_time;
-    WEIR_FIELDS(wall_time, steady_time, start_time, basis, starting, monotonic_time)
+    WEIR_FIELDS(wall_time, steady_time, start_time, basis, starting)
 
     bool IsSane() const {
       return wall_time.value <= kTimeMax && steady_time.value <= kTimeMax &&

@@ -41,7 +41,6 @@ inline bool Modifies(const Operation& step) {
   return step.kind >= Operation::Kind::kIncrement && step.kind <= Operation::Kind::kExpire;
 }
 inline bool SetsDeadline(const Operation& step) { return step.expiry >= Operation::Expiry::kAfter; }
-inline bool CountsLife(const Operation& step) { return step.expiry == Operation::Expiry::kAfter; }
 inline bool Puts(const Operation& step) {
   return step.kind == Operation::Kind::kPut || Modifies(step);
 }

@@ -68,15 +68,6 @@ using ReadingParty = Since<14, Fixed64, IfUnknown::kOmit>;
 // counts against no write, and waits for none.
 inline constexpr uint64_t kBystander = 1;
 
-// What a write's sender read as it sent the attempt, in nanoseconds. With these the owner can often
-// count a time to live without asking the replicas.
-struct SenderClocks {
-  uint64_t wall_time = 0;
-  uint64_t monotonic_time = 0;  // Tells the owner whether they share a machine.
-  WEIR_FIELDS(wall_time, monotonic_time)
-  bool operator==(const SenderClocks&) const = default;
-};
-
 // One attempt at a write. All attempts of a write carry the same client and number; it is applied
 // at most once, and each attempt that finds it applied gets the first result.
 //
@@ -122,9 +113,8 @@ struct Write {
   // If it is overtaken, it will be sent again at once with a later due time. The owner may keep
   // other parties off its keys until then.
   Since<14, bool, IfUnknown::kOmit> insists;
-  Since<14, SenderClocks, IfUnknown::kOmit> sender_clocks;  // Only with a time to live.
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn, unreached, overdue_us, insists, sender_clocks)
+              lease_period, deadline, withdrawn, unreached, overdue_us, insists)
 };
 
 // Reads the lane's clock. Only a lane of wire version 13 heeds the fields, and moves the deadline

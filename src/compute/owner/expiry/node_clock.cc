@@ -14,9 +14,6 @@ constexpr Duration kFailureAgeMax = 4 * kPauseAfterFailure;
 // Of the answer behind a guess.
 constexpr Duration kAgeWanted = 1s;
 constexpr Duration kAgeMax = 30s;
-// Of one that is carried on. A life that counts from it may be longer by its round trip.
-constexpr Duration kCarriedAgeMax = 2 * kAgeWanted;
-constexpr Duration kCarriedRoundTripMax = 20ms;
 // A guess allows for a clock that is slow by one part in so many, which is more than a slew.
 constexpr int kDriftDivisor = 8;
 
@@ -53,10 +50,7 @@ void NodeClock::Ask() {
       failed_at_.reset();
       const ClockReading reading{Duration(reply.wall_time.value), Duration(reply.steady_time.value),
                                  reply.basis.value == wire::TimeBasis::kKept};
-      const Instant now = loop_.ExactNow();
-      const Instant theirs(Duration(reply.monotonic_time.value));
-      answer_ = {reading, asked, own_wall_time, now - asked.at,
-                 asked.at <= theirs && theirs <= now};
+      answer_ = {reading, asked, own_wall_time};
       AskSince(wanted_);
     } else {
       failed_at_ = loop_.now();
@@ -64,16 +58,6 @@ void NodeClock::Ask() {
     all_.OnAnswer();
   };
   peer_.calls().Call(wire::ReadClock{}, on_answer);
-}
-
-std::optional<ClockReading> NodeClock::CarriedTo(Instant now) {
-  const Duration age = answer_ ? now - answer_->asked.at : Duration::max();
-  if (age > kAgeWanted && !asking_since_) AskSince(all_.Now());
-  if (!answer_ || age > kCarriedAgeMax || answer_->round_trip > kCarriedRoundTripMax) {
-    return std::nullopt;
-  }
-  return ClockReading{answer_->reading.wall + age, answer_->reading.steady + age,
-                      answer_->reading.is_kept};
 }
 
 std::optional<ClockReading> NodeClock::Guess() {

@@ -33,19 +33,12 @@ class NodeClock {
   // The most that the clock is likely to show by now; nothing unless it has answered lately. This
   // trusts the lane's own clock, so no key may expire by it, and no deadline count from it.
   std::optional<ClockReading> Guess();
-  // The most that it shows at that instant if the lane's own clock is right. Nothing unless it has
-  // answered promptly, and just now.
-  std::optional<ClockReading> CarriedTo(Instant now);
-  // Whether its last answer showed this lane's monotonic clock.
-  bool shares_machine() const { return answer_ && answer_->shares_machine; }
 
  private:
   struct Answer {
     ClockReading reading;
     Moment asked;
     Duration own_wall_time;  // When it was asked for.
-    Duration round_trip;
-    bool shares_machine = false;
   };
 
   void Ask();

@@ -38,25 +38,11 @@ TimeSpan RangeTime::At(TimeSpan clocks) const {
   return clocks;
 }
 
-std::optional<TimeSpan> RangeTime::ForBlindWrite(const wire::Write& request,
-                                                 std::span<const Operation> steps) {
-  const UnixMs logged = log_.state().time;
-  bool counts_life = false;
-  for (const Operation& step : steps) {
-    if (!wire::IsBlind(step)) return std::nullopt;
-    if (wire::CountsLife(step)) {
-      if (step.expiry_ms <= 0) return std::nullopt;
-      counts_life = true;
-    } else if (wire::SetsDeadline(step) &&
-               (std::cmp_less_equal(step.expiry_ms, logged) ||
-                step.expiry_ms <= Duration(lane_.loop.WallTime()) / 1ms)) {
-      return std::nullopt;  // Only the clocks tell whether it has passed, or the log is ahead.
-    }
-  }
-  if (!counts_life) return TimeSpan{logged, logged};
-  const std::optional<UnixMs> latest = clocks_.Presume(request.sender_clocks.value);
-  if (!latest || *latest < logged) return std::nullopt;
-  return TimeSpan{logged, *latest};
+// If this lane's clock is wrong, a key is put that has expired already, and its first reader asks.
+bool RangeTime::IsNeededFor(const Operation& step) const {
+  if (step.expiry != Operation::Expiry::kAt) return wire::SetsDeadline(step);
+  return std::cmp_less_equal(step.expiry_ms, log_.state().time) ||
+         step.expiry_ms <= Duration(lane_.loop.WallTime()) / 1ms;
 }
 
 UnixMs RangeTime::GuessLead() const {

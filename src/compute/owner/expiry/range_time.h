@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "compute/owner/expiry/replica_clocks.h"
 #include "compute/owner/expiry/time_stops.h"
@@ -20,9 +19,9 @@ class RangeTime {
   ReplicaClocks& clocks() { return clocks_; }
   // The range's time, given the clocks'. It never goes back.
   TimeSpan At(TimeSpan clocks) const;
-  // The time for a write that reads nothing, if it need not wait for the clocks.
-  std::optional<TimeSpan> ForBlindWrite(const wire::Write& request,
-                                        std::span<const Operation> steps);
+  // Whether a write must ask for the time to set that step's deadline. A Unix time that lies ahead
+  // needs none.
+  bool IsNeededFor(const Operation& step) const;
   // How far the logged time seems to be ahead of the clocks, and how far doubt keeps it behind
   // them.
   UnixMs GuessLead() const;

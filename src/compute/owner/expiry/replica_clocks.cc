@@ -1,18 +1,11 @@
 #include "compute/owner/expiry/replica_clocks.h"
 
-#include <algorithm>
-
 namespace weir::owner {
 namespace {
 
 // Right clocks give a span as wide, by rounding alone.
 constexpr UnixMs kWidthUsual = 2;
 constexpr Duration kDelayPeriod = 3ms;
-// A time is presumed only if the clocks agree so well, and the write is no older.
-constexpr UnixMs kPresumedSkewMax = 20;
-constexpr UnixMs kPresumedAgeMax = 100;
-// Machines whose monotonic clocks are nearer to each other count as one.
-constexpr uint64_t kMachineDistanceMin = Duration(1s).count();
 
 }  // namespace
 
@@ -46,28 +39,6 @@ std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
   // Right clocks differ too, if they are read at different times.
   span->disputed -= std::min(span->disputed, waited);
   return span;
-}
-
-std::optional<UnixMs> ReplicaClocks::Presume(const wire::SenderClocks& sender) {
-  const Instant now = lane_.loop.ExactNow();
-  const size_t votes_needed = log_.state().votes().needed();
-  ClockVote vote(votes_needed);
-  size_t local_votes = 0;
-  ForEachClock([&](NodeClock& clock, size_t votes) {
-    if (const std::optional<ClockReading> reading = clock.CarriedTo(now)) vote.Add(*reading, votes);
-    if (clock.shares_machine()) local_votes += votes;
-  });
-  const std::optional<TimeSpan> span = vote.Result();
-  const UnixMs sent = sender.wall_time / Duration(1ms).count() + 1;
-  if (!span || span->disputed > kPresumedSkewMax || sent > span->latest + kPresumedSkewMax ||
-      sent + kPresumedAgeMax < span->latest) {
-    return std::nullopt;
-  }
-  const auto own = static_cast<uint64_t>(now.time_since_epoch().count());
-  const auto [lower, higher] = std::minmax(own, sender.monotonic_time);
-  // If a quorum is on this machine too, its answers would hide the pause as well.
-  if (higher - lower < kMachineDistanceMin && local_votes < votes_needed) return std::nullopt;
-  return std::max(span->latest, sent);
 }
 
 std::optional<TimeSpan> ReplicaClocks::Guess() const {

@@ -5,14 +5,12 @@
 
 #include "compute/owner/lane.h"
 #include "compute/owner/replication/replicator.h"
-#include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
 
 // Reads the clocks of one range's replicas. The lane's own clock has no vote, as it may share a
-// machine with one of them. Nor does it alone bring old answers up to date, which would give them
-// all its error. So whoever needs the time names a moment, and waits for answers to later
-// questions.
+// machine with one of them. Nor does it bring old answers up to date, which would give them all its
+// error. So whoever needs the time names a moment, and waits for answers to later questions.
 class ReplicaClocks {
  public:
   ReplicaClocks(Lane& lane, Replicator& log) : lane_(lane), log_(log) {}
@@ -25,11 +23,6 @@ class ReplicaClocks {
   using Waiter = absl::AnyInvocable<void(std::optional<TimeSpan>)>;
   void Await(Moment moment, Waiter waiter);
   void GiveUpWaiters();
-
-  // A time that had not passed when a write was sent, without a question. It is the later of the
-  // last answers, carried on by this lane's clock, and of the sender's clock. So it is right if
-  // either is. Nothing if they differ, or if one machine's pause could have stopped both.
-  std::optional<UnixMs> Presume(const wire::SenderClocks& sender);
 
   // Of NodeClock::Guess().
   std::optional<TimeSpan> Guess() const;

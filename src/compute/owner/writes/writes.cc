@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <functional>
 #include "common/base/check.h"
+
 #include "common/base/counter.h"
 #include "protocol/wire/operations.h"
 
@@ -170,16 +172,15 @@ void Writes::AwaitAdmission(const Admission::Applicant& applicant, Waiting write
 Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
                                           std::span<const Operation> operations) {
   const size_t size = std::ranges::all_of(operations, wire::IsBlind)
-                          ? Replicator::SizeOf(MutationsOf(operations, {.latest = INT64_MAX}), "")
+                          ? Replicator::SizeOf(MutationsOf(operations), "")
                           : std::min(CostOf(request), kKiB);
   return admission_.ApplicantOf(PartyOf(request), size, wire::HasPut(operations));
 }
 
-std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations,
-                                                   TimeSpan now) {
+std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
   std::vector<log::Mutation>& mutations = lane_.mutations;
   mutations.resize(operations.size());
-  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], now);
+  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], {});
   return mutations;
 }
 
@@ -187,15 +188,6 @@ bool Writes::NeedsClocks(const Waiting& write) const {
   return time_.has_deadlines() ||
          (write.long_write ? write.long_write->sets_deadlines
                            : std::ranges::any_of(write.steps(), wire::SetsDeadline));
-}
-
-// Nothing if it must wait for them.
-std::optional<TimeSpan> Writes::ClocksFor(const Waiting& write) {
-  if (!NeedsClocks(write)) return TimeSpan{log_.state().time, log_.state().time};
-  if (!write.long_write) {
-    if (const auto presumed = time_.ForBlindWrite(write.request, write.steps())) return presumed;
-  }
-  return time_.clocks().Since(write.queued);
 }
 
 void Writes::OnProgress() {
@@ -297,11 +289,12 @@ void Writes::Admit(Requester to, const wire::Write& request, std::span<const Ope
                    KeyUses::Place place) {
   const std::string_view key = operations.front().key;
   const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
-  const std::optional<TimeSpan> now = time_.ForBlindWrite(request, operations);
-  if (now && (group == groups_.end() || MayPass(group->second, request, operations))) {
+  if (std::ranges::all_of(operations, wire::IsBlind) &&
+      std::ranges::none_of(operations, std::bind_front(&RangeTime::IsNeededFor, &time_)) &&
+      (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfLate(to, request, operations, place))
       return;
-    return Log(to, request, MutationsOf(operations, *now), "", std::move(place));
+    return Log(to, request, MutationsOf(operations), "", std::move(place));
   }
   Queue(Waiting(to, request, operations, std::move(place)));
 }
@@ -616,7 +609,8 @@ bool Writes::Decide(Groups::iterator group) {
   LongWrite* const long_write = write.long_write.get();
   const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
   const UnixMs logged_time = log_.state().time;
-  const std::optional<TimeSpan> clocks = ClocksFor(write);
+  const std::optional<TimeSpan> clocks =
+      NeedsClocks(write) ? time_.clocks().Since(write.queued) : TimeSpan{logged_time, logged_time};
   if (!clocks) {
     time_.clocks().Await(write.queued, lifetime_.Guard([this, group](std::optional<TimeSpan> span) {
       if (!span) group->second.failure = Code::kRetry;

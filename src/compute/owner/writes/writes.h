@@ -26,7 +26,7 @@ namespace weir::owner {
 // A write that must read its keys blocks its group: it waits for earlier writes to those keys to
 // commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
 // such batch. A counter that was incremented lately needs neither the wait nor the read. A write
-// that must ask the replicas for the time blocks its group likewise.
+// that sets a time to live blocks its group likewise, until the replicas have told the time.
 //
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
@@ -105,8 +105,7 @@ class Writes {
                     const KeyUses::Place& place);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
-  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations, TimeSpan now);
-  std::optional<TimeSpan> ClocksFor(const Waiting& write);
+  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   bool NeedsClocks(const Waiting& write) const;
   void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations,
              KeyUses::Place place);

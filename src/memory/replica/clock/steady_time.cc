@@ -65,8 +65,7 @@ wire::ReadClock::Reply SteadyTime::Read(const io::Loop& loop) {
   return {.wall_time = static_cast<uint64_t>(wall_.count()),
           .steady_time = static_cast<uint64_t>(time_.count()),
           .basis = {basis_},
-          .starting = {starting_},
-          .monotonic_time = {static_cast<uint64_t>(loop.ExactNow().time_since_epoch().count())}};
+          .starting = {starting_}};
 }
 
 wire::ClockGap SteadyTime::Gap() {
