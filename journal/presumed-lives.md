@@ -1,6 +1,6 @@
 # A time to live without a round trip
 
-**Built and dropped.** It could acknowledge a key that had expired already, where 0.4 is right. Only a deadline that is a Unix time lost its round trip. The code is in the commit "Presume a time to live from two machines' clocks", which the next one reverts.
+**Built and dropped.** It could acknowledge a key that had expired already, where 0.4 is right. Only a deadline that is a Unix time lost its round trip. The code is in commit 0617927e, which ab0547ab reverts.
 
 ## The problem
 
