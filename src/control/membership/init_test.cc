@@ -1,6 +1,7 @@
 #include "control/membership/init.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -41,6 +42,8 @@ struct InitTest : testing::Test {
     return ReadState(own).value();
   }
 
+  // TSan cannot see the lock under which the library makes it, so no two threads may be first.
+  const std::shared_ptr<spdlog::logger> logger = spdlog::default_logger();
   TestEtcd server;
 };
 
