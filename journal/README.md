@@ -15,6 +15,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Fencing a node's own clients: terms, and deadlines by the owner's clock](fencing-sessions.md)
 - [Calls that reach a replica late](late-calls-to-replicas.md)
 - [What a journal commit costs](journal-commits.md)
+- [Witnesses in the pool](witness-design.md)
 
 ## Reads and snapshots
 
@@ -49,6 +50,10 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [The change feed](change-feed.md)
 - [Dump and restore](backup.md)
 - [Continuous backup](continuous-backup.md)
+- [A steady time that outlasts a restart](steady-time.md)
+- [A time to live without a round trip](presumed-lives.md)
+- [Three copies of the feed's log](feed-copies.md)
+- [Which pages of a base count](pages-of-a-base.md)
 
 ## Fail-over
 
@@ -77,6 +82,8 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Bounding removal marks](removal-marks.md)
 - [A recovery founds a new range from the latest copy of each key](recovery-by-founding.md)
 - [Searching the memory nodes for some keys](searching-by-keys.md)
+- [Missing evidence counts against a copy](old-disks.md)
+- [A node that took no part in a recovery never joins again](histories.md)
 
 ## Ranges and their places
 
@@ -95,6 +102,10 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Greedy clients and 10,000 connections](greedy-clients.md)
 - [Refusing Redis clients under overload](redis-overload.md)
 - [What RESP costs](resp-cost.md)
+- [One rule for late Redis writes](late-writes.md)
+- [When a Redis write is born](births.md)
+- [Long work is born anew](long-work-born-anew.md)
+- [Guarded users](guarded-users.md)
 
 ## Loops, connections and overload
 
@@ -137,6 +148,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Upgrading without a stop](rolling-upgrades.md)
 - [The stored formats of 0.2](formats-of-0.2.md)
 - [The wire of 0.2](wire-of-0.2.md)
+- [A password that its hash does not give away](passwords.md)
 
 ## Testing and the source
 
@@ -150,3 +162,4 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [A review of tests that were changed](loosened-tests.md)
 - [How long CI takes](ci-time.md)
 - [The layout of the source, and its names](source-layout.md)
+- [Where no fix exists](where-no-fix-exists.md)

@@ -155,3 +155,16 @@ The next run, at 875f1d2, took 1,175 s beside one build on two cores. It failed,
   The first mend repeated a stalled run, which is rerunning until it passes. Holding the fake client in `Poll` left 4 failures, because the generator issues 2,048 operations between polls.
   The test now runs a closed loop of 16 operations a thread, until it has made as many lookups as before. It has no read-back to help it. None of the same 45 failed, nor any of 900 without a stop.
 - One worker had spun for 27 minutes, probably in pytest's diff, which is complete when `CI` is set. Values of over 5,000 characters are no longer diffed, and every test has a time limit.
+
+## A short loop
+
+A change had no check between its own tests and the whole half hour. `scripts/check` fills that gap.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Which modules' tests? | Those whose program was linked since it last passed | The build already knows what depends on what. A table of files and tests would go stale. |
+| Precompiled headers? | No | They hide a missing include. While 0.5.0 was written, one that they hid broke GCC's build of main. |
+| Which files to lint? | The changed ones, and a header with the source file of its name | Every user of a common header would take as long as the whole run. |
+
+The first run, with an empty cache and all modules' tests, took 429 s and 6,460 s of CPU, with 24 jobs at idle priority on a machine that other work filled.
+The aim is five minutes on eight cores for a later run. That has not been measured.

@@ -22,3 +22,23 @@ A later comparison ran in the same way on a quiet host.
 | The nodes' CPU seconds for a million | 9.9, 8.6, 8.7 | 10.1, 9.4, 9.6 |
 
 So the fixes cost about 13% of the peak, and a tenth more CPU. The likely cause is that writes [wait for the third copy](bugs/two-disks-that-go-back-lose-writes.md#cost). This load uses the C++ client, so it leaves out what the Redis ports pay for the fence.
+
+## 0.5.0 against 0.4.1
+
+The fixes before 0.4.1 had cost a third of the Redis path's peak, and nobody saw it, because only the C++ client was timed. `benchmarks/headline.py` now times both.
+It ran with `--keys 3000000 --seconds 6` on a quiet 32-core machine, each build in turn. 31566ddf has the new rules for late writes, histories, old disks and clocks, without their later corrections.
+
+| | f42caaea, which is 0.4.1 | 31566ddf |
+| --- | --- | --- |
+| C++ client: peak, thousand writes/s | 1,132, 1,198, 1,142 | 1,148, 1,165, 1,100 |
+| Its CPU seconds for a million | 8.5, 8.0, 8.4 | 8.2, 8.2, 8.4 |
+| At 700,000/s: median write, ms | 5.0, 5.0, 5.0 | 4.9, 5.0, 5.0 |
+| Its worst | 30, 18, 15 | 17, 19, 20 |
+| Redis protocol: peak | 339, 328, 311 | 336, 329, 341 |
+| Its CPU seconds for a million | 22.6, 22.4, 24.6 | 22.6, 23.1, 22.0 |
+| At 200,000/s: median write, ms | 7.0, 6.9, 7.0 | 6.7, 6.8, 6.6 |
+| Its worst | 19, 19, 20 | 18, 20, 19 |
+| Its CPU seconds for a million | 33.0, 32.5, 32.4 | 31.7, 31.6, 31.6 |
+
+The peaks do not differ by more than the runs do. The steady Redis load takes about 3% less CPU and time, probably since requests now wait for a clock by key and not by group.
+The lost third has not come back. The rules were not timed one by one.
