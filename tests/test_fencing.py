@@ -16,7 +16,6 @@ from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
 from recorded.recorder import encode
-from sanitizers import LONG_TURNS
 from test_promises import in_own_process
 from waiting import wait_until
 
@@ -314,17 +313,19 @@ def test_a_pause_refuses_no_write_whose_key_nobody_else_uses(cluster):
 
 def test_a_large_delete_succeeds_although_its_node_stalls(new_cluster):
     """It has so many keys that any other command at the same time would count as using them."""
-    new_cluster.up(compute_lanes=1, **LONG_TURNS)
+    new_cluster.up(compute_lanes=1, proxies=1, **LONG_LEASE)
     command = encode((b"DEL", *(b"{g}%x" % (i * 2654435761 % 2**32) for i in range(131_000))))
-    with connect(new_cluster) as client:
-        def is_done_across_a_stall():
+
+    def is_done_across_a_stall():
+        with connect(new_cluster, "proxy-0") as client:
+            write(client, b"trip", b"requested")
             client.sendall(command[:-1])
-            with frozen(new_cluster):
+            with frozen(new_cluster, "proxy-0"):
                 client.sendall(command[-1:])
                 time.sleep(FENCE_S)
             return reply_to(client) == ":0"
 
-        wait_until(is_done_across_a_stall)
+    wait_until(is_done_across_a_stall)
 
 
 def write_after_large_reads(folder):
