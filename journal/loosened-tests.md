@@ -99,3 +99,30 @@ Another independent reviewer (a model) read those from 9c2500f7 to fa066861. No 
 | `stays_closed_test.cc`, `stopped_clocks_test.cc`, `findings_test.cc`, the golden files, the model, `rules.toml` | As strict. |
 
 I ran most of the new process tests 3 to 20 times while their nodes were stalled for 50 to 300 ms, and none failed. I ran none under a sanitizer.
+
+## The changes for 0.5.0
+
+An independent tester (a model) read those from c9de6509 on; [its check](independent-check-of-0.5.md) names the last commit. Most follow from a rule that was replaced.
+One test was turned round, and that hid a loss. It is back.
+
+| Test | Verdict |
+| --- | --- |
+| `ANodeThatStartsBringsItsRecoveryToAnEmptyEtcdAtOnce` (102ff812) | **The old test guarded something real.** Its successor demanded that a survivor wait beside a restored etcd, and the given-up nodes then served old data. Since 8547b3d3 the survivor brings its recovery again, and a process test starts either side first. |
+| Merges of histories, withdrawn addresses, voided tokens, the clock in a leap | Gone with their rules. The successors demand a refusal, which is stricter. |
+| Two late orders "silent twice", and the ranges that waited for the one below | Gone, as the silent nodes can no longer return. No test has a late order beside nodes that joined after its plan. By reading, the process that holds such an order hears of the later recovery or ends. |
+| Nodes that come back amid a recovery are spared | Outdated: they are now refused. One that returns before the recovery begins is still spared, and has a test. |
+| A drain and `weir node lost` beside the last copy of keys without a range (`test_last_copies.py`) | **Dropped.** A recovery can no longer leave that state. An earlier release's can, and no process test shows those two messages now. |
+| `SilentOwner`, the checkpoints without receipts, the two old data folders | Stricter. The open cases must now stay closed. The unlimited wait for an owner is gone, and its replacement [had a hole](independent-check-of-0.5.md#what-was-found) that none of them showed. |
+| Tests that now run `weir recover --trust-disks` | Needed. `up_on_trust` vouches whenever the status asks, so it would hide a needless demand. `test_upgrade.py` forbids one for releases from 0.3.0 on. |
+| `FencedWrites`, `GivenUpWrite`, `sessions_test.cc`, `deadlines_test.cc` | They tested extensions, and [cannot hold](where-no-fix-exists.md#reads-beside-a-write-in-doubt). `OverdueCommits` is stricter: it also shows which reads must not wait. |
+| The order that a fenced write must keep, in the simulator and in `tests/recorded` | It follows the new promise. It is looser for other keys of the group, and for a late write that nobody overtook. It is stricter in that reads count. The recorded check counts only `GET` and `MGET` as such reads, so **it could not have found the stale party of a snapshot**. |
+| Large deletes, from `test_open_long_turns.py` | **Looser.** Three clients sent them at once, and now send them in turn. Such commands on the same keys may refuse each other. |
+| A proxy on a full link, the cut `DELRANGE`, the writer of full packets | Former open bugs that must now pass. |
+| The resends, from `test_open_resends.py` and `test_open_clients.py` | They now ask what a guarded user is promised, and nothing of other users. That follows [the limit](where-no-fix-exists.md#clients-that-resend). The examples no longer use `WATCH`, so only the recorded test tries it under faults. |
+| `NorOneThatIsAheadByMoreThanTheFaultHasLasted` | **Looser,** as the rule is: errors of 45 s and 4 min, where they were 30 s and 2 min. Two clocks that restart wrong now gain a second in each second, and 0.4.1 let them gain nothing. That is within the stated bound. |
+| `ClocksThatLeapTogether…`, `TwoNodesThatStartWithWrongClocks…` | Looser for service: a short life gets `BUSY` after a leap back, and for a while after the mend. No check of a key's life changed. |
+| The other scenarios of expiry, and the simulator's excuses for clocks | Stricter. Several demanded `BUSY`, and now demand the life. One wrong clock no longer excuses a refusal once all nodes are up. |
+| `TwoCopiesThatDifferRefuseJustThatKey…` | It waits 8 s where it waited 6. Its author traced a dispute at 7.2 s, so the old bound held only by the seed's phase. |
+| The password, the feed's copies, the undone base, the gap before a base of version 1 | As strict or stricter. |
+| Three tests of `test_fencing.py` that repeat their trial (4f3d9f3b) | They fail on 0.4.1, where I ran them once. But they were **looser than needed**: one success in 60 s passed, whatever the other trials got. A trial should be repeated only a few times, and only after a lost lease. |
+| The long lease in `test_redis_clients.py` (4f3d9f3b) | **Looser than needed** for the release build. It hides the `BUSY` that connections which share keys can now get by default. No check of a value changed. |
