@@ -69,3 +69,7 @@ No bound can be had without such a cost. Clocks that all move alike look the sam
 The four scenarios are ordinary tests in `expiry_test.cc`. `steady_time_test.cc` has the votes, and `tests/test_wrong_clocks.py` the command, the status and the metric.
 
 The simulator used to excuse a refusal once any two servers' clocks had been 2 s apart, or two memory nodes had started late. It now counts only memory nodes' clocks, excuses no start, and demands two wrong clocks once the cluster has healed with all its nodes.
+
+Each of the five rules on clocks in `scripts/rules.toml` was switched off once, and its scenario then failed.
+
+Once, by hand, a cluster of 0.4.1 was rolled to this release, back, forward again, and restarted after `weir upgrade finish`. Twelve clients set keys with 700 ms to live throughout. All 420 expired on time, and no write was refused.
