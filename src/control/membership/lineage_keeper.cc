@@ -56,11 +56,10 @@ LineageKeeper::~LineageKeeper() {
   thread_.join();
 }
 
-absl::Status LineageKeeper::SaveBy(Save save, const Lineage& saved) {
+absl::Status LineageKeeper::SaveBy(Save save) {
   {
     const std::lock_guard lock(saving_);
     save_ = std::move(save);
-    saved_ = saved;
   }
   return SaveIfDue().status();
 }

@@ -25,7 +25,7 @@ class LineageKeeper {
   // Does not wait, so that the destructor need not wait for an etcd that is silent.
   void Stop() { stop_.Open(); }
   // Has the lineage saved now, and whenever it has grown. A later save that fails is tried again.
-  absl::Status SaveBy(Save save, const Lineage& saved);
+  absl::Status SaveBy(Save save);
 
  private:
   void Run();

@@ -115,7 +115,7 @@ TEST_F(LineageTest, ARunningNodeSavesANewRecoveryAndPutsItBackIntoEtcd) {
     saved.Open();
     return absl::OkStatus();
   };
-  ASSERT_TRUE(node->lineage_keeper().SaveBy(save, {}).ok());
+  ASSERT_TRUE(node->lineage_keeper().SaveBy(save).ok());
   Store(next);
   ASSERT_TRUE(saved.WaitFor(60s));
   // The second is what a command of 0.4.1 leaves of the record.

@@ -219,8 +219,8 @@ class MemoryNode final : public Node {
 
   absl::Status Approve(const replica::Findings& findings) {
     WEIR_TRY(folders_.Adopt(findings));
-    const absl::Status saved = membership_->lineage_keeper().SaveBy(
-        std::bind_front(&Folders::SaveLineage, &folders_), folders_.lineage());
+    const absl::Status saved =
+        membership_->lineage_keeper().SaveBy(std::bind_front(&Folders::SaveLineage, &folders_));
     // No recovery names new folders, so they must have its record before they have anything else.
     return folders_.used() ? absl::OkStatus() : saved;
   }
