@@ -517,6 +517,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (request.absent.size() > (request.accept_loss ? (replicas.size() - 1) / 2 : 0)) {
       return lane_.server.Fail(to, Code::kInvalid, "too many replicas are absent");
     }
+    if (!request.surveyed.empty() && !request.others_retired.value) {
+      return lane_.server.Fail(to, Code::kInvalid,
+                               "a recovery needs the `weir` program of release 0.5 or later");
+    }
     if (request.optional && lane_.lease_holder.reluctant()) {
       return lane_.server.Fail(to, Code::kRetry, "the node is draining or stopping");
     }

@@ -191,6 +191,7 @@ absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Clo
   for (const auto& [node, inventory] : look.survey.inventories) {
     if (inventory.reply) take.surveyed.push_back(node);
   }
+  take.others_retired = {true};
   WEIR_TRY(Place(look, view, closure.absent, BytesOf(part), take));
   return take;
 }

@@ -426,8 +426,10 @@ struct Take {
   std::vector<std::string> surveyed;
   // Only release 0.4 sets and reads this.
   std::string end_below;
+  // With `surveyed`: no other memory node can come back, as the recovery has retired them.
+  Since<14, bool> others_retired;
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
-              ancestor_joined, sole_copy, surveyed, end_below)
+              ancestor_joined, sole_copy, surveyed, end_below, others_retired)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts

@@ -168,6 +168,21 @@ TEST_F(Scenario, ATakeOverLeavesARangeAloneWhileARecoveryFoundsIt) {
   EXPECT_EQ(scene.Get("x"), "paid");
 }
 
+// Its command would let the nodes that it gives up come back.
+TEST_F(Scenario, AnOrderOfAnEarlierReleaseIsRefused) {
+  Scene scene(3);
+  scene.Put("x", "kept");
+  scene.Pass(1s);
+  KeepOnly(scene, scene.memory(0).CopyDisks());
+  const wire::Take take = Plan(scene, 3, {scene.first}).at(0);
+  wire::Take earlier = take;
+  earlier.others_retired = {false};
+  EXPECT_FALSE(scene.Call(earlier));
+  EXPECT_FALSE(scene.Holds(0, take.range.id));
+  EXPECT_TRUE(scene.Call(take));
+  EXPECT_EQ(scene.Get("x"), "kept");
+}
+
 // The order would found the upper keys from node 0's copy of the range below, which has since
 // joined them.
 TEST_F(Scenario, ALateOrderFoundsNothingInsideARangeThatHasJoinedItsKeys) {
