@@ -147,7 +147,6 @@ Lineage Membership::OwnLineage(const ClusterRecord& record) const {
 // NotFound if the node has to wait.
 absl::Status Membership::Admit(const std::optional<ClusterRecord>& record) const {
   if (!record || record->id.empty()) return absl::NotFoundError("etcd holds no cluster");
-  const bool runs = lease_ != 0;
   const std::string& own_id = options_.cluster_id;
   if (!own_id.empty() && record->id != own_id) {
     return absl::FailedPreconditionError(fmt::format(
@@ -157,7 +156,8 @@ absl::Status Membership::Admit(const std::optional<ClusterRecord>& record) const
         Printable(own_id), Printable(record->id)));
   }
   // Owners heed the memory nodes' --ack. One that is kept out would serve on, but unseen.
-  if (record->ack_disk != options_.ack_disk && !(runs && options_.member.role == Role::kCompute)) {
+  const bool left_running = options_.member.role == Role::kCompute && lease_ != 0;
+  if (record->ack_disk != options_.ack_disk && !left_running) {
     return absl::FailedPreconditionError(
         fmt::format("the cluster runs with --ack {}, but this node was given --ack {}",
                     AckName(record->ack_disk), AckName(options_.ack_disk)));
