@@ -42,6 +42,17 @@ struct LineageTest : testing::Test {
   Etcd etcd{server.endpoints()};
 };
 
+TEST(Lineage, TheSurvivorsKeepTheirFormInEtcd) {
+  const std::string sample =
+      R"({"ack":"disk","id":"c","level":3,"lineage":[{"draw":7,"epoch":5}],"state":"forming",)"
+      R"("survivors":{"draw":7,"epoch":5,"nodes":{"m":"ff00000000000001"}},"version":1})";
+  const Lineage lineage = After({}, {5, 7}, {{"m", 0xff00000000000001}});
+  EXPECT_EQ(ToValue(ClusterRecord{.id = "c", .level = 3, .lineage = lineage}), sample);
+  ClusterState state;
+  ASSERT_TRUE(state.Apply(kClusterKey, sample, 0).ok());
+  EXPECT_EQ(state.record->lineage, lineage);
+}
+
 TEST_F(LineageTest, ARivalIsRefusedAndLeavesNoTrace) {
   const Lineage clusters{{kFirst, kSecond}};
   Store(clusters);

@@ -29,7 +29,7 @@ absl::StatusOr<std::optional<control::ClusterRecord>> ReadStoredCluster(
     }
     absl::StatusOr<control::Lineage> lineage = LoadLineage(**disk, folder);
     WEIR_TRY(lineage.status());
-    record.Extend(*lineage);
+    record.lineage = *std::move(lineage);
   }
   if (!record.id.empty()) return record;
   WEIR_TRY(damage);
