@@ -60,6 +60,9 @@ We built only the first of each group. The others were judged by reading.
 Both cases are in [the note on cut-off nodes](bugs/cut-off-nodes-serve-after-a-recovery.md): nodes that are declared lost and still run together, and an etcd that goes back to before the recovery.
 In the second, retired nodes and a new compute node can serve only while no survivor reaches that etcd, and none that it lists answers.
 
+The step that mends the second case has a price, which a reviewer (a model) showed in 1 of 1 runs. Folders that had a recovery beside another etcd bring it to the cluster's own, and all its nodes stop as retired. No data is changed.
+That looks just like a restored etcd. The manual and the refusal give the way back. Giving such folders a new cluster id would prevent it for those who follow the manual, and was not built.
+
 ## Tests
 
 `init_test.cc`, `lineage_keeper_test.cc` and `known_lineage_test.cc` test the rules alone. `tests/test_retired_nodes.py`, `test_rival_histories.py`, `test_newcomers.py` and `test_recovery.py` test them on real processes.

@@ -17,7 +17,7 @@ from closures import up_on_trust
 from cluster import WEIR, weir
 from continuous import Backup, last_point, rfc3339, time_after
 from preload import preload
-from released_folders import post
+from released_folders import lasting_keys, post
 from test_backup import filler, refusal
 from test_continuous_backup import emptied, restored, write_until_the_feed_expires
 from test_etcd import replace_etcd
@@ -140,6 +140,8 @@ def test_a_backup_knows_its_cluster_and_its_lag_through_outages(new_cluster, sha
 
 
 def test_a_backup_begins_nothing_until_its_cluster_has_an_id(cluster, tmp_path):
+    member = "/weir/members/compute-0"
+    listed = lasting_keys(cluster)[member]
     for node in cluster.nodes():
         cluster.kill(node["name"])
     replace_etcd(cluster, tmp_path / "nothing")
@@ -147,6 +149,7 @@ def test_a_backup_begins_nothing_until_its_cluster_has_an_id(cluster, tmp_path):
     # As a compute node of 0.4.1 leaves an empty etcd.
     record = {"version": 1, "id": "", "ack": "disk", "state": "forming"}
     post(cluster, "put", key="/weir/cluster", value=json.dumps(record))
+    post(cluster, "put", key=member, value=listed)
     etcd, log = "--etcd-endpoints=" + cluster.node("etcd-0")["address"], tmp_path / "log"
     with open(log, "a") as errors, subprocess.Popen([WEIR, "backup", tmp_path / "backup", etcd],
                                                     stderr=errors) as backup:

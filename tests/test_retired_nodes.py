@@ -35,6 +35,10 @@ def test_a_recovery_waits_for_the_word_on_a_silent_node_that_no_closed_range_nee
     refusal = cluster.run("recover", "--accept-loss", check=False)
     assert refusal.returncode == 1 and "bring back memory-4," in refusal.stderr
     assert "Reopen" not in refusal.stdout + refusal.stderr
+    cluster.start("memory-4")
+    for name in ("compute-0", "compute-1"):
+        cluster.kill(name, signal.SIGTERM)
+    assert "no compute node answers" in cluster.run("recover", "--accept-loss", check=False).stderr
     # A refusal retires nobody.
     cluster.up()
     assert everything(cluster.patient()) == ROWS
@@ -126,7 +130,7 @@ def test_the_end_of_an_upgrade_retires_the_nodes_that_are_declared_lost(new_clus
     start(cluster)
     cluster.run("local", "add", "memory")
     give_up(cluster, ("memory-0",))
-    cluster.run("upgrade", "finish")
+    assert "memory-0 is declared lost" in cluster.run("upgrade", "finish").stdout
     expect_retired(cluster, "memory-0")
     record = post(cluster, "range", key="/weir/cluster")["kvs"]
     assert "already" in cluster.run("upgrade", "finish").stdout

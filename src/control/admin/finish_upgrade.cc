@@ -31,13 +31,18 @@ absl::Status CheckAllIsSeen(const Console& console, const std::string& local_dir
 
 // Earlier releases let the nodes that a recovery gave up come back, and some left no record of it.
 // While all keys are served and no memory node is missing, those can be retired.
-absl::Status NameFirstSurvivors(Console& console, const std::string& local_dir) {
+absl::Status NameFirstSurvivors(Console& console, const std::string& local_dir,
+                                absl::FunctionRef<void(const std::string&)> tell) {
   const ClusterRecord& record = *console.state().record;
   if (record.level < kSurvivorsLevel || LevelOf(record.lineage) >= kSurvivorsLevel)
     return absl::OkStatus();
   WEIR_TRY(CheckAllReachEtcd(console));
   const Epoch highest = HighestEpoch(console.state(), console.survey(), console.cluster_view());
   const absl::Status recorded = RecordInLineage(console, highest + 1, local_dir);
+  for (const auto& [name, member] : console.state().members) {
+    if (recorded.ok() && member.lost && member.role == Role::kMemory)
+      tell(name + " is declared lost, and can now start again only on empty folders");
+  }
   return absl::IsCancelled(recorded) ? absl::AbortedError(recorded.message()) : recorded;
 }
 
@@ -87,7 +92,7 @@ absl::Status FinishUpgrade(const Access& access, absl::FunctionRef<void(const st
     }
     WEIR_TRY(CheckAllIsSeen(console, access.local_dir));
     if (upgrade.logs_behind == 0) {
-      WEIR_TRY(NameFirstSurvivors(console, access.local_dir));
+      WEIR_TRY(NameFirstSurvivors(console, access.local_dir, tell));
       return Route{};
     }
     return absl::AbortedError(fmt::format("{} ranges have yet to reach level {}; run it again",

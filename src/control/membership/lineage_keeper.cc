@@ -1,8 +1,10 @@
 #include "control/membership/lineage_keeper.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "common/base/check.h"
+#include "common/base/keys.h"
 #include "control/etcd/registry.h"
 
 namespace weir::control {
@@ -10,11 +12,12 @@ namespace {
 
 constexpr Duration kWatchTime = 5s;
 constexpr Duration kRetryPause = 500ms;
+constexpr size_t kNamedCountMax = 8;
 
 constexpr const char* kWaysOut =
-    "No data is changed. To add the node again, move its folders aside and start it on empty ones. "
-    "They may hold the only copy of some keys. To dump those, give this node and the others of its "
-    "history an etcd of their own, and run `weir init --from` there with its --data-dir";
+    "To add the node again, move its folders aside and start it on empty ones. No data is changed, "
+    "and they may hold the only copy of some keys. To dump those, start copies of them beside an "
+    "etcd of their own, after `weir init --from`";
 
 }  // namespace
 
@@ -32,10 +35,16 @@ absl::Status CheckHistory(const Lineage& clusters, const Lineage& own, const Par
     return absl::PermissionDeniedError(
         "this process took no part in a recovery, so it ends; start the node again");
   }
-  return absl::PermissionDeniedError(
-      fmt::format("this node is retired: it took no part in a recovery, or in the end of an "
-                  "upgrade, so its folders never join this cluster again. {}",
-                  kWaysOut));
+  std::vector<std::string> survivors;
+  for (const Participant& one : clusters.survivors) {
+    if (survivors.size() < kNamedCountMax) survivors.push_back(Printable(one.name));
+  }
+  return absl::PermissionDeniedError(fmt::format(
+      "this node is retired: it took no part in a recovery or the end of an upgrade, as {}{} did. "
+      "If that was not in this cluster but in a copy of it, stop those nodes, empty etcd, and run "
+      "`weir init --from` with this node's --data-dir. Otherwise its folders never join again. {}",
+      fmt::join(survivors, ", "), survivors.size() < clusters.survivors.size() ? " and others" : "",
+      kWaysOut));
 }
 
 LineageKeeper::LineageKeeper(const EtcdEndpoints& etcd_endpoints, Participant self, Role role,

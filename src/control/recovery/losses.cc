@@ -476,6 +476,8 @@ absl::Status FindRefusal(const Recovery& recovery, const Console& console) {
                                  local_dir, recovery.no_unlisted_nodes,
                                  recovery.accept_disputed_keys));
   WEIR_TRY(CheckNoOwnerIsLeft(console, local_dir));
+  if (console.survey().EmptiestLane() == nullptr)
+    return absl::FailedPreconditionError("no compute node answers; start one, and run this again");
   if (console.state().record->level < kSurvivorsLevel) {
     return absl::FailedPreconditionError(fmt::format(
         "an earlier release could not keep out the nodes that a recovery gives up, so first run "
