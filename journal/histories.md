@@ -44,7 +44,6 @@ We built only the first of each group. The others were judged by reading.
 - **"A starting node never writes the record."** Commit 102ff812 built that. After etcd was restored from before a recovery, the survivors only waited, and the given-up nodes were admitted and served the old value, in 2 of 2 stories of an independent tester (a model). 0.4.1 had served the new one.
   So a starting node does add its recoveries to a record that exists. It only never creates one.
 - **The first design kept the recovery's order of steps.** It could reopen one range and then say "bring back X" for the next, although X was retired by then. All refusals now come before the entry.
-- **We first left it to the survivors to correct a restored etcd.** While they could not reach it, a new compute node served the retired nodes' old value, although the survivors were refusing its calls. So a planner that any listed memory node shuts out plans nothing.
 - **The command of 0.4.1 could still order a recovery**, which retired nobody and met none of the old guards. Lanes now refuse its orders.
 - **A node that is declared lost kept losing its address.** Its owner then dropped a quorum that it still had, and a test's recovery went ahead on a range that had been served. The handshake has taken over that job, so the address stays.
 
@@ -58,7 +57,10 @@ We built only the first of each group. The others were judged by reading.
 ## What is left
 
 Both cases are in [the note on cut-off nodes](bugs/cut-off-nodes-serve-after-a-recovery.md): nodes that are declared lost and still run together, and an etcd that goes back to before the recovery.
-In the second, retired nodes and a new compute node can serve only while no survivor reaches that etcd, and none that it lists answers.
+In the second, retired nodes and a new compute node can serve until a survivor reaches that etcd. A running survivor tries twice a second.
+
+That is an open bug if the survivors are cut off from etcd but answer, as they refuse that compute node's calls and so tell it enough. The commit "Plan nothing while a memory node knows a recovery that etcd lacks" had a refused planner plan nothing.
+It did stop, but the old value was served all the same (1 of 1 runs), as take-overs need no planner. So we took that out. A fix would have to isolate the refused node. `tests/test_open_recover.py` shows the bug.
 
 The step that mends the second case has a price, which a reviewer (a model) showed in 1 of 1 runs. Folders that had a recovery beside another etcd bring it to the cluster's own, and all its nodes stop as retired. No data is changed.
 That looks just like a restored etcd. The manual and the refusal give the way back. Giving such folders a new cluster id would prevent it for those who follow the manual, and was not built.

@@ -176,17 +176,6 @@ void Controller::Decide(const Survey& survey) {
     membership_.Resign();
     reach_ = Reach(options_.replace_after);
   }
-  // etcd has gone back to before that recovery, so the nodes that do answer may be retired.
-  const std::string witness = survey.FindShuttingOut();
-  if (std::exchange(shut_out_by_, witness) != witness && !witness.empty()) {
-    spdlog::warn("planning nothing while {} knows a recovery that etcd lacks; let it reach etcd",
-                 witness);
-  }
-  if (!witness.empty()) {
-    surveying_ = false;
-    woken_ = true;  // So that the next look asks the memory nodes too.
-    return timer_.After(kUnsettledPause);
-  }
   const Instant began = Now();
   const Instant etcd_heard_at =
       membership_.revision() != 0 ? membership_.renewal_began() : Instant::min();

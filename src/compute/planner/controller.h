@@ -64,7 +64,6 @@ class Controller {
   Gauge::Part shared_zones_;
   Gauge::Part irreplaceable_;
   Reach reach_{options_.replace_after};
-  std::string shut_out_by_;
   bool surveying_ = false;
   bool woken_ = false;
   bool unsettled_ = true;

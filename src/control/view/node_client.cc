@@ -58,7 +58,6 @@ void NodeClient::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>&
       answer.stopped =
           answer.refused && peer.caller.close_reason() == io::SocketError(ECONNREFUSED);
       answer.denied = absl::IsUnauthenticated(peer.caller.close_reason());
-      answer.shuts_out = peer.caller.close_reason() == io::ShutOutByPeer();
       answer.other_version = io::IsVersionMismatch(peer.caller.close_reason());
     }
     if (awaited) round->CountDown();

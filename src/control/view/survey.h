@@ -20,7 +20,6 @@ struct Answer {
   bool other_version = false;  // It runs, but speaks another version of the protocol.
   Duration delay{};            // Of the reply.
   bool stopped = false;        // Its machine has said that nothing listens there.
-  bool shuts_out = false;      // It knows a recovery that the asking node has missed.
 };
 
 struct LaneAnswer : Answer<wire::Report::Reply> {
@@ -35,13 +34,6 @@ struct Survey {
   // Ranges, with their epochs, whose owners have just heard from a quorum. See
   // NodeClient::ConfirmOwners.
   std::set<std::pair<RangeId, Epoch>> confirmed;
-
-  // A memory node that does; empty if there is none.
-  std::string FindShuttingOut() const {
-    const auto it =
-        std::ranges::find_if(inventories, [](const auto& entry) { return entry.second.shuts_out; });
-    return it == inventories.end() ? "" : it->first;
-  }
 
   // Null if the cluster has no such lane.
   const LaneAnswer* FindLane(const LaneId& lane_id) const {
