@@ -36,7 +36,7 @@ Reading found all but one of these. The exception needed a snapshot through the 
 
 ## The runs
 
-Each recorded run lasted one to three minutes. "Judged" counts the abandoned writes whose later request succeeded, outside the ranges that a recovery listed. No run broke any other promise.
+Each recorded run lasted one to five minutes. "Judged" counts the abandoned writes whose later request succeeded, outside the ranges that a recovery listed. No run broke any other promise.
 
 | Commit | Faults | Calls | Judged | Landed late |
 | --- | --- | --- | --- | --- |
@@ -48,8 +48,10 @@ Each recorded run lasted one to three minutes. "Judged" counts the abandoned wri
 | f253de96 | `--ack memory`, zones, overlapping faults | 117,000 | 815 | 1, after a snapshot |
 | c9f67c8d | The upgrade | 83,000 | 378 | 1, of a load |
 | 5dadd96b | Missed owners, partitions, drains | 53,000 | 766 | 14, of loads |
+| ab0547ab | The upgrade, then mixed | 119,000 | 236 | 0 |
+| ab0547ab | Mixed | 75,000 | 312 | 0 |
 
-In the upgrade at c9f67c8d, 19,500 calls got `BUSY`, mostly for lost leases. They came throughout, at a load average of over 150. The earlier upgrade had 105.
+In the upgrade at c9f67c8d, 19,500 calls got `BUSY`, mostly for lost leases. They came throughout, at a load average of over 150. The last upgrade had 35,500 on cores as crowded, and the first had 105. The crowding is the likely cause, but no quiet run showed that.
 
 | Stories | Commit | Result |
 | --- | --- | --- |
@@ -57,7 +59,7 @@ In the upgrade at c9f67c8d, 19,500 calls got `BUSY`, mostly for lost leases. The
 | 23 of old disks | dcbf80f8; the failures again on later commits | 22 hold. The last is below. |
 | 16 of histories | 8547b3d3 | 14 hold. One could not be staged, and one showed [the stated limit](where-no-fix-exists.md#nodes-that-were-given-up-still-run). |
 | 19 of clocks | 9613a0be; the failure again on ab0547ab | All hold. |
-| 12 cases of earlier testers | 102ff812 and fa5f5726 | All hold. One holds as a node refuses an old checkpoint, and one as its writes are refused. Both are the right outcomes. |
+| 12 cases of earlier testers | ab0547ab | All hold. One could not be staged in two of four tries. One holds as a node refuses an old checkpoint, and one as its writes are refused. Both are the right outcomes. |
 
 If etcd's folder and a range's three disks go back to one moment and no compute node survives, the range opens without its last writes. That is so even if a fourth memory node ran throughout, and could have seen its own mark go back. So that case is not detected, rather than impossible to detect.
 
@@ -66,5 +68,6 @@ If etcd's folder and a range's three disks go back to one moment and no compute 
 - Pauses that stop a machine's clock, power cuts that lose unsynced bytes, and more than one machine.
 - TLS, passwords, guarded users, backups, `FEED READ … UNTIL` and the copies of the feed's log. They were only read.
 - Abandoned writes amid an upgrade or through a proxy of 0.4.1, where the new promise does not hold.
+- Whether given-up nodes serve for a moment beside a restored etcd, while the survivors run. That story failed on 0.4.1 and held in two single runs, but it is a race.
 - The speed of anything, and how often a healthy cluster now answers `BUSY`.
 - `EXAT` without a question to the replicas (ec6b3b76), and whatever landed after ab0547ab.
