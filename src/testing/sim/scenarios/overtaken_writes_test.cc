@@ -357,6 +357,25 @@ TEST_F(OvertakenWrites, ItsKeysAreKeptOnlyBrieflyAndForALaterDueTime) {
   }
 }
 
+TEST_F(OvertakenWrites, NorAreTheyKeptOnceItHasEndedWithoutEffect) {
+  const Steps steps = {{Kind::kPut, "k", "late", Operation::Condition::kPresent}};
+  for (const bool in_doubt : {false, true}) {
+    Stage stage;
+    stage.BecomeDue();
+    stage.Get("k");
+    wire::Write write = stage.Attempt(steps);
+    write.insists = {true};
+    write.in_doubt = in_doubt;
+    ASSERT_EQ(stage.Ask(write), in_doubt ? Code::kOk : Code::kBusy);
+    if (!in_doubt) {
+      write = stage.TimelyAttempt(steps, kOwn);
+      write.insists = {true};
+      ASSERT_EQ(stage.Ask(write), Code::kOk);
+    }
+    EXPECT_EQ(stage.Ask(wire::Get{.key = "k"}), Code::kOk);
+  }
+}
+
 TEST_F(OvertakenWrites, OnlyTwoSendersAtOneKeyWaitForTheWitnesses) {
   Stage stage;
   stage.StallWitnesses(80ms);
