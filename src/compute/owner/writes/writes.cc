@@ -279,7 +279,7 @@ bool Writes::RefuseIfLate(Requester to, const wire::Write& request,
     lane_.server.Fail(to, Code::kRetry, "the write's deadline is not by its owner's clock");
     return true;
   }
-  if (request.insists.value) uses_.Reserve(place);
+  if (request.insists.value && !request.in_doubt) uses_.Reserve(place);
   request.in_doubt ? LogRefusal(Waiting(to, request, operations.first(1)))
                    : Refuse(to, Refusal::kOvertaken);
   return true;
@@ -371,7 +371,9 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
     counters_.OnWrite(mutation.key);
     if (mutation.deadline != 0) time_.OnDeadlineLogged(mutation.deadline);
   }
-  if (!mutations.empty()) uses_.OnLogged(std::move(place), log_.appended());
+  // One that insists may have a reservation to end.
+  if (!mutations.empty() || request.insists.value)
+    uses_.OnLogged(std::move(place), log_.appended());
   if (outcomes.size() > Quota::kSmallSize) {
     lane_.on_large_outcomes(log_.range().id, log_.retries().bytes());
   }
