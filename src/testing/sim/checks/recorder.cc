@@ -166,6 +166,9 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
       const bool all_are_up = call.began >= must_succeed_from_ && !has_exile_;
       allowed = (writes ? ClocksMayRefuseWrite : ClocksMayRefuseRead)(world_, all_are_up);
       if (writes) refused_for_clocks_[call.client] = tick_;
+    } else if (status.message == wire::Write::kOvertaken) {
+      // Slow disks can hold a write at a hot key for that long in a healthy cluster too.
+      allowed = allowed || world_.now() >= earliest_due_times_.at(index);
     } else if (writes && call.began <= refused_for_clocks_[call.client]) {
       allowed = true;  // A client sheds the writes that wait behind a refused one.
     }
@@ -207,8 +210,10 @@ void Recorder::CheckStamp(KeyId key, ValueId value, const wire::Stamp& at, Tick 
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   const Step step = steps.front();
   const size_t index = Begin(caller, std::move(steps));
-  if (caller.patience && std::ranges::any_of(history_.calls[index].steps, &Step::writes))
+  if (caller.patience && std::ranges::any_of(history_.calls[index].steps, &Step::writes)) {
+    earliest_due_times_[index] = world_.now() + *caller.patience / 2;
     world_.After(*caller.patience, [this, index] { GiveUp(index); });
+  }
   if (step.by_range) return EraseRange(caller, index);
   if (!plain) return Transact(caller, index);
   const std::string& key = history_.keys[step.key];
