@@ -45,7 +45,10 @@ Deadlines::Verdict Deadlines::For(Link& link, lease::Birth birth, Deadline& dead
   Instant due = std::min(*expiry, birth.at + lease_periods_.length());
   const Instant now = loop_.now();
   Lane& lane = lanes_[&link];
-  if (lane.read_at < now - kReadingAgeMax) lane.clock = {};
+  if (lane.read_at < now - kReadingAgeMax || birth.at > lane.stale_after) {
+    lane.clock = {};
+    lane.stale_after = Instant::max();
+  }
   const lease::Reading* reading = lane.clock.InUse(standing.confirmed);
   // Until the lane's version is known, a call would leave out that the write is overdue.
   if (reading == nullptr || (due < now && !link.caller().connected())) return Await(link, lane);
@@ -93,7 +96,12 @@ void Deadlines::Read(Link& link, Lane& lane, Need need) {
 void Deadlines::OnReading(Lane& lane, const lease::Reading& reading) {
   if (std::exchange(lane.read_at, reading.answered) < reading.answered - kReadingAgeMax)
     lane.clock = {};
-  const bool is_slow = reading.answered - reading.asked >= kSlowReading;
+  const Duration round_trip = reading.answered - reading.asked;
+  const bool is_slow = round_trip >= kSlowReading;
+  // It could make a new write seem overdue. While writes keep coming, the next is there by then.
+  lane.stale_after = round_trip >= lease_periods_.length() / 2
+                         ? reading.answered + round_trip + 2 * kPeriodAfterSlowReading
+                         : Instant::max();
   lane.next_reading = reading.answered + (is_slow ? kPeriodAfterSlowReading : kReadingPeriod);
   if (!lane.clock.Take(reading)) return;
   lease_periods_.AfterConfirming(reading.answered - 1ns, loop_,

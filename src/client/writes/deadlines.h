@@ -47,6 +47,8 @@ class Deadlines {
     LaneClock clock;
     Instant read_at;
     Instant next_reading;
+    // A write that is born later awaits a new reading, as the last was very slow.
+    Instant stale_after = Instant::max();
     Instant awaited_since;
     bool reads_ahead = false;
     bool reads_for_writes = false;

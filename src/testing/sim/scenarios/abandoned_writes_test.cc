@@ -129,6 +129,17 @@ class Stage {
     EXPECT_EQ(scene_.Get("trip"), "again");
   }
 
+  void WriteLongAfterASlowReading() {
+    scene_.Pass(11s);
+    network_.Cut(scene_.compute(0).host(), host_, scene_.now() + 300ms);
+    Send("slow");
+    scene_.Pass(1s);
+    scene_.Put("trip", "other");
+    Send("prompt");
+    scene_.Pass(1s);
+    EXPECT_EQ(outcome_, Status::Code::kOk);
+  }
+
  private:
   void Send(std::string_view value) {
     front_end_.Stamp();
@@ -227,6 +238,10 @@ TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {
     stage.PauseWithWitness(length);
     stage.AbandonAWrite();
   }
+}
+
+TEST_F(AbandonedWrites, ASlowReadingOfAClockMakesNoLaterWriteSeemOne) {
+  Stage().WriteLongAfterASlowReading();
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAStallOfTheLaneAlone) {
