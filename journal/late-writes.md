@@ -66,6 +66,8 @@ A take-over counts as a meeting. The new owner counts back from a replica's answ
   and a slow fail-over refused writes that nobody had overtaken. The floor proved needless: by a reading from after the pause, every due time can only be early. Spin agrees, in 21.7 million states.
 - **A hold of a whole lane was noted only in the ranges that were served when it came.** If it waited, it also read a range that had started meanwhile. A tester found that by reading.
 - **A reservation was freed only by a write that changed something,** so a failed condition kept others waiting for half a second. A reviewer found that by reading.
+- **Six of the first 11,000 seeds or so refused a write in a healed cluster.** Five did so on arrival. A reading of the owner's clock lags by its round trip, and a very slow one stayed in use while the port was idle.
+  A scenario shows that cause, though we did not trace it in those seeds. A new write now awaits a new reading. The sixth had really waited for 68 ms at a hot key, which is the rule's cost.
 - **The simulator's clients gave up only when their lease ran out,** which is why no seed had shown the four bugs. They now give up each write when it is due, and the checker also forbids a landing after a read that missed it.
 
 ## Evidence
@@ -76,7 +78,7 @@ A take-over counts as a meeting. The new owner counts back from a replica's answ
 | The same without the check | 16 of 400 seeds gave a wrong answer |
 | The same if reads are neither noted nor held | 3 of 400 |
 
-`OvertakenWrites`, `OverdueCommits` and `StoppedClocks` are the scenarios. `scripts/rules.toml` names the one that must fail without each part of the rule.
+`OvertakenWrites`, `OverdueCommits` and `StoppedClocks` are the scenarios. `scripts/rules.toml` names the one that must fail without each part of the rule. Two of them passed without their parts at first, and were rewritten.
 
 ## What is left
 

@@ -252,14 +252,14 @@ TEST_F(OvertakenWrites, ANewOwnerKnowsWhatTheLastMayHaveServed) {
 
 TEST_F(OvertakenWrites, NorDoesAReplicaForgetThatInARestart) {
   const auto use = [](Stage& stage) {
-    stage.Freeze(2, 0ms, 200ms);
+    stage.CutOffFromCompute(2, 200ms);
     stage.Get("k");
+    stage.ResetConnections(2);
     stage.compute().Kill();
     stage.StopCleanly(1);
     stage.memory(1).Kill();
     stage.memory(1).Start();
     stage.memory(0).Kill();
-    stage.ResetConnections(2);
     stage.FailOverAfter(300ms);
   };
   EXPECT_EQ(AfterUse(use, {Put("k")}), Code::kBusy);

@@ -170,6 +170,29 @@ TEST_F(StoppedClocks, ANewOwnerLogsNoOldWriteOnOneThatCameInItsPause) {
   EXPECT_EQ(scene.Get("k"), "later");
 }
 
+TEST_F(StoppedClocks, NoWriteThatWaitedThroughThePauseLands) {
+  Scene scene(3);
+  scene.Put("k", "first");
+  scene.Pass(1s);
+  Buffer bytes;
+  const wire::Write write = LeasedWrite(scene, kPutIfPresent, bytes);
+  // Its read is answered after the witnesses.
+  for (const size_t index : {0, 1, 2}) {
+    const auto& threads = scene.memory(index).process()->threads();
+    for (Thread* thread : threads) {
+      if (thread != threads.back()) thread->StallUntil(scene.now() + 150ms);
+    }
+  }
+  std::optional<rpc::Code> written;
+  scene.BeginCall(write, written);
+  scene.Pass(2ms);
+  Pause(scene, scene.compute(), 120ms);
+  scene.Pass(100ms);
+  EXPECT_EQ(scene.Get("k"), "first");
+  scene.Pass(1s);
+  EXPECT_EQ(written, rpc::Code::kRetry);
+}
+
 TEST_F(StoppedClocks, NoLookupMissesAWriteThatWasLoggedBeforeThePause) {
   Scene scene(3);
   scene.Put("k", "first");
