@@ -73,3 +73,11 @@ The simulator used to excuse a refusal once any two servers' clocks had been 2 s
 Each of the five rules on clocks in `scripts/rules.toml` was switched off once, and its scenario then failed.
 
 Once, by hand, a cluster of 0.4.1 was rolled to this release, back, forward again, and restarted after `weir upgrade finish`. Twelve clients set keys with 700 ms to live throughout. All 420 expired on time, and no write was refused.
+
+## A guess that passed for a witness
+
+A sweep of 13,334 seeds failed three, in which times to live were refused with only one wrong clock and all nodes up. The first guess was a passing lag just after a start, to be excused in the checker.
+A trace showed otherwise: all three nodes' steady times were off for good, by 17 hours in one seed. A node without a saved time took its only peer's basis while it kept its own, wrong, wall clock.
+It then counted as a node that had kept its time, and the next node without a saved time followed it.
+
+A guess now stays a guess until a peer agrees with it, or two peers answer. The three seeds pass, and the checker is unchanged.

@@ -96,7 +96,9 @@ void SteadyTime::Follow(const io::Loop& loop, std::span<const Sample> samples, b
   // The wall clock stood in for want of a better peer, so what it added is taken back.
   if (best < basis_) time_ = std::min(time_, std::max(saved_, LowerMedian(most)));
   time_ = std::max(std::min(time_, UpperMedian(most)), LowerMedian(least));
-  basis_ = best;
+  // Between one peer and the wall clock nothing decides. A guess must not then pass for a second
+  // witness, or one wrong clock would become the time of all.
+  if (basis_ != TimeBasis::kGuessed || is_borne_out || least.size() > 2) basis_ = best;
   if (is_borne_out && abs(time_ - wall_) <= kAgreement &&
       (holds_copies || basis_ != TimeBasis::kGuessed)) {
     basis_ = TimeBasis::kKept;

@@ -128,6 +128,14 @@ TEST_F(SteadyTimeTest, AGuessIsConfirmedOnlyByAPeerThatAgreesAndOnceItHoldsACopy
   EXPECT_EQ(Basis(), kKept);
 }
 
+TEST_F(SteadyTimeTest, AGuessThatItsOnlyPeerDisputesStaysAGuess) {
+  Start(-1h, std::nullopt);
+  EXPECT_EQ(ErrorAfter({{0s}}), -1h);
+  EXPECT_EQ(Basis(), kGuessed);
+  EXPECT_EQ(ErrorAfter({{0s}, {0s}}), 0s);
+  EXPECT_EQ(Basis(), kKept);
+}
+
 TEST_F(SteadyTimeTest, AnOperatorStepsItIfTheirClocksAgreeAndPeersDoNotUndoThatAtOnce) {
   Start(0s, -1h);
   EXPECT_FALSE(time->Accept(loop, (TrueTime() + 1min).count()));
