@@ -16,6 +16,7 @@ from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
 from recorded.recorder import encode
+from sanitizers import SANITIZED
 from test_promises import in_own_process
 from waiting import wait_until
 
@@ -295,6 +296,24 @@ def test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses(new_cl
     wait_until(lambda: delete_across_a_pause(new_cluster, keys))
 
 
+def unless_stalled(trial):
+    """The replies of the first trial in which no write was refused for a lost lease.
+
+    A machine that stalls too may keep the lease from coming back in time.
+    """
+    excused = []
+
+    def judged():
+        replies = trial()
+        if not any(reply.startswith("-BUSY the node lost its lease") for reply in replies):
+            return replies
+        excused.append(replies)
+        assert SANITIZED or len(excused) < 5, excused
+        return None
+
+    return wait_until(judged)
+
+
 def write_across_a_pause(cluster):
     with connect(cluster) as busy, connect(cluster) as idle:
         write(busy, b"trip/1", b"requested")
@@ -306,9 +325,8 @@ def write_across_a_pause(cluster):
 
 
 def test_a_pause_refuses_no_write_whose_key_nobody_else_uses(cluster):
-    """A machine that stalls too may keep the lease from coming back in time."""
     cluster.run("move", "trip", "compute-1")
-    wait_until(lambda: write_across_a_pause(cluster) == ["+OK", "+OK"])
+    assert unless_stalled(lambda: write_across_a_pause(cluster)) == ["+OK", "+OK"]
 
 
 def test_a_large_delete_succeeds_although_its_node_stalls(new_cluster):
@@ -316,36 +334,35 @@ def test_a_large_delete_succeeds_although_its_node_stalls(new_cluster):
     new_cluster.up(compute_lanes=1, proxies=1, **LONG_LEASE)
     command = encode((b"DEL", *(b"{g}%x" % (i * 2654435761 % 2**32) for i in range(131_000))))
 
-    def is_done_across_a_stall():
+    def delete_across_a_stall():
         with connect(new_cluster, "proxy-0") as client:
             write(client, b"trip", b"requested")
             client.sendall(command[:-1])
             with frozen(new_cluster, "proxy-0"):
                 client.sendall(command[-1:])
                 time.sleep(FENCE_S)
-            return reply_to(client) == ":0"
+            return [reply_to(client)]
 
-    wait_until(is_done_across_a_stall)
+    assert unless_stalled(delete_across_a_stall) == [":0"]
 
 
 def write_after_large_reads(folder):
     network, keys, size = Network(), [b"large%d" % number for number in range(4)], 1_000_000
 
-    def is_taken():
-        """A write that comes while the lease is still away is refused."""
+    def trial():
         with connect(cluster, "proxy-0") as writer, connect(cluster, "proxy-0") as reader:
             write(writer, b"trip", b"requested")
             reader.sendall(b"".join(encode((b"GET", key)) for key in keys))
             reader.shutdown(socket.SHUT_WR)
             while reader.recv(size):
                 pass
-            return ask(writer, b"SET", b"trip", b"started") == "+OK"
+            return [ask(writer, b"SET", b"trip", b"started")]
 
     with managed_cluster(folder / "cluster") as cluster:
         cluster.up(compute=1, compute_lanes=1, proxies=1)
         assert all(cluster.patient().set(key, bytes(size)) for key in keys)
         network.throttle(cluster.node("compute-0"), "16mbit")
-        wait_until(is_taken)
+        assert unless_stalled(trial) == ["+OK"]
 
 
 def test_a_proxy_takes_a_write_after_large_replies_have_filled_its_link(tmp_path):

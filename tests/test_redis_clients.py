@@ -21,9 +21,10 @@ from cluster import LONG_LEASE, wait_until
 from conftest import managed_cluster
 from greedy import MIB, command
 from patience import Patient, patiently
+from sanitizers import SANITIZED
 
-# Many connections share keys here, so on a slow machine their writes would overtake each other.
-pytestmark = pytest.mark.long_lease
+# Many connections share keys here, so in a slow build their writes would overtake each other.
+pytestmark = [pytest.mark.long_lease] if SANITIZED else []
 
 PASSWORD = "the-password-9b2e"
 NODE_CLIENTS = pytest.mark.parametrize("script", [
@@ -302,7 +303,7 @@ def test_the_largest_key_and_value_and_one_byte_more(cluster):
 
 
 def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(new_cluster):
-    new_cluster.up(**LONG_LEASE)
+    new_cluster.up(**(LONG_LEASE if SANITIZED else {}))
     cluster = divided(new_cluster)
     attempts = itertools.count()
 
