@@ -163,3 +163,4 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [How long CI takes](ci-time.md)
 - [The layout of the source, and its names](source-layout.md)
 - [Where no fix exists](where-no-fix-exists.md)
+- [An independent check of 0.5.0](independent-check-of-0.5.md)
