@@ -85,3 +85,8 @@ During a rolling upgrade, a memory node that still runs 0.4.1 knows no doubt, an
 
 `stalled_owner_test.cc`, `recovery_test.cc`, `etcd_recorder_test.cc`, `seen_marks_test.cc`, `tests/test_unvouched_disks.py` and `tests/test_stalled_owner.py`. The simulator's storms take marks away, from one node or from all: 1,157 of 3,000 seeds did, 158 needed the command, and none failed.
 Its marks name neither folders nor doubts, so it puts back no disk from before a mark was lost. While it did, the auditor found an unnoticed old disk in 2 of 2,500 seeds.
+
+## The simulator's mark
+
+Once the storms took marks away, one seed of about 5,000 failed the audit. A node had started without its mark, and then came back on a copy of its disks from before that start, and counted as merely restarted.
+A real mark carries the doubt, which unmasks that copy. The simulated mark dropped it. It now keeps it, and the audit is unchanged.

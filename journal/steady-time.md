@@ -81,3 +81,7 @@ A trace showed otherwise: all three nodes' steady times were off for good, by 17
 It then counted as a node that had kept its time, and the next node without a saved time followed it.
 
 A guess now stays a guess until a peer agrees with it, or two peers answer. The three seeds pass, and the checker is unchanged.
+
+The next sweep failed two other seeds in the same words. In both, two right nodes restarted, and took the lag of 7 s from the one node that had kept running, whose clock was behind.
+That is the rule at work: they see what they would if their own clocks had leapt ahead while they were down, and then a refusal is the safe answer. The manual's "one wrong clock changes nothing" was too wide.
+It now names this case, and the checker excuses a refusal for one wrong clock once two other nodes have started since. The checker of 0.4.1 excused one wrong clock always.

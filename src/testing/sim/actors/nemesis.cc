@@ -349,7 +349,7 @@ void Nemesis::LoseDisk(size_t memory) {
     lost_marks.Add();
     node->set_mark({.is_missing = true});
     if (keeps_disks) disks.clear();
-    backups.clear();  // A real mark would name their folders or doubt, which this one cannot.
+    backups.clear();  // A real mark would name their folders, which this one cannot.
   }
   node->ReplaceDisks(std::move(disks));
   StartLater(memory);

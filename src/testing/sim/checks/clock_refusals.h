@@ -11,11 +11,12 @@
 
 namespace weir::sim {
 
-// One wrong clock is outvoted, unless another memory node is out of reach.
+// One wrong clock is outvoted, unless another memory node is out of reach, or two others have
+// started since and may have taken their time from it.
 inline bool ClocksMayDifferBy(Duration length, const World& world, bool all_are_up) {
   std::vector<Duration> errors;
   for (const auto& [node, error] : world.clock_errors()) errors.push_back(error);
-  if (all_are_up && errors.size() < 2) return false;
+  if (all_are_up && errors.size() < 2 && world.starts_beside_wrong_clock() < 2) return false;
   std::ranges::sort(errors, std::greater());
   errors.resize(2);
   return errors[0] + errors[1] > length;

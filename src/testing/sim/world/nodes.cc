@@ -54,6 +54,7 @@ MemoryNode::MemoryNode(Network& network, const Settings& settings, std::string n
 
 void MemoryNode::Start() {
   world().Note("{} starts", name());
+  world().NoteMemoryStart(name());
   if (damaged_) ++loss_count_;
   Process& process = process_.emplace(network_, host_);
   arena_ = pool::Arena::Create(settings_.arena);
@@ -76,11 +77,14 @@ void MemoryNode::Start() {
       .mergers = process.AddExecutor(world().chance().Between(1, 4)),
       .journal_durable_end = mark_.journal_durable_end,
       .mark_is_missing = mark_.is_missing,
+      .marked_doubt = mark_.doubt,
       .start = boot_id_ + 1,
       .take_token =
-          [this](const Beginning& beginning, uint32_t /*doubt*/) {
+          [this](const Beginning& beginning, uint32_t doubt) {
             beginning_ = beginning;
-            return TakeToken();
+            const absl::StatusOr<uint64_t> token = TakeToken();
+            if (token.ok()) mark_.doubt = doubt;
+            return token;
           },
       .leave_mark = [this](RangeId /*range*/, auto done) { LeaveMark(std::move(done)); },
       .check_marks = [this](bool anew,
@@ -145,7 +149,9 @@ void MemoryNode::StopCleanly(Task stopped) {
   process_->StopLoops();
   service_->Close([this, stopped = std::move(stopped)](absl::StatusOr<uint64_t> token) mutable {
     const absl::Status& status = token.status();
-    if (token.ok() && !EtcdFails(/*one_in=*/4)) mark_ = {service_->journal_durable_end(), *token};
+    if (token.ok() && !EtcdFails(/*one_in=*/4)) {
+      mark_ = {service_->journal_durable_end(), *token, false, mark_.doubt};
+    }
     const bool excused = (absl::IsResourceExhausted(status) && settings_.replica.ack_disk) ||
                          (absl::IsNotFound(status) && damaged_);
     if (!status.ok() && !excused)

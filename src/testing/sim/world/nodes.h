@@ -81,6 +81,7 @@ class MemoryNode final : public Node {
     uint64_t journal_durable_end = 0;
     uint64_t token = 0;
     bool is_missing = false;
+    uint32_t doubt = 0;
   };
 
   MemoryNode(Network& network, const Settings& settings, std::string name);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,12 @@ class World {
     if (error != 0ns) clock_errors_[node] = std::max(clock_errors_[node], abs(error));
   }
 
+  // The memory nodes that have started after another one's clock went wrong.
+  size_t starts_beside_wrong_clock() const { return started_beside_wrong_clock_.size(); }
+  void NoteMemoryStart(const std::string& node) {
+    if (clock_errors_.size() > clock_errors_.count(node)) started_beside_wrong_clock_.insert(node);
+  }
+
   // Only the first failure is kept.
   void Fail(std::string reason);
   bool failed() const { return !failure_.empty(); }
@@ -89,6 +96,7 @@ class World {
   bool calm_ = false;
   int clock_fault_count_ = 0;
   std::map<std::string, Duration> clock_errors_;
+  std::set<std::string> started_beside_wrong_clock_;
   std::string failure_;
   uint64_t digest_ = 0;
   std::string_view actor_;
