@@ -70,3 +70,13 @@ A read of several calls keeps the name with which it began, since the router act
 ## Cost
 
 A lookup through a Redis port carries 9 bytes more, and a timely write none. A pool whose connections all write one key still gets `BUSY` on each connection's first write after a fence, unless it sends `PING` first.
+
+## A very slow reading of a lane's clock
+
+A reading lags by its round trip, so a new write that is dated by one of over half a lease may seem overdue, and get `BUSY` at once. Sweeps of 13,334 seeds showed that.
+
+| Rule | Seeds that failed so |
+| --- | --- |
+| Use any reading until a better one comes | 5 |
+| Drop a very slow one after as long again, so that a slow link does not wait at each write | 2. In the one that was read, a write came 52 ms after a reading that a freeze had held. |
+| Also drop it at once, unless the reading before was as slow | Neither of those two |

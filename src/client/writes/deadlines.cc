@@ -99,11 +99,14 @@ void Deadlines::OnReading(Lane& lane, const lease::Reading& reading) {
   const Duration round_trip = reading.answered - reading.asked;
   const bool is_slow = round_trip >= kSlowReading;
   // It could make a new write seem overdue. While writes keep coming, the next is there by then.
-  lane.stale_after = round_trip >= lease_periods_.length() / 2
-                         ? reading.answered + round_trip + 2 * kPeriodAfterSlowReading
-                         : Instant::max();
+  const bool is_very_slow = round_trip >= lease_periods_.length() / 2;
+  const bool is_usual = std::exchange(lane.was_very_slow, is_very_slow);
+  lane.stale_after =
+      is_very_slow ? reading.answered + round_trip + 2 * kPeriodAfterSlowReading : Instant::max();
   lane.next_reading = reading.answered + (is_slow ? kPeriodAfterSlowReading : kReadingPeriod);
   if (!lane.clock.Take(reading)) return;
+  // Only a second one shows that waiting for a better is vain.
+  if (is_very_slow && !is_usual) lane.stale_after = reading.answered;
   lease_periods_.AfterConfirming(reading.answered - 1ns, loop_,
                                  lifetime_.Guard([this] { on_reading_(); }));
 }

@@ -49,6 +49,7 @@ class Deadlines {
     Instant next_reading;
     // A write that is born later awaits a new reading, as the last was very slow.
     Instant stale_after = Instant::max();
+    bool was_very_slow = false;
     Instant awaited_since;
     bool reads_ahead = false;
     bool reads_for_writes = false;

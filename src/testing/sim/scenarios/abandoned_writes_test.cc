@@ -129,11 +129,11 @@ class Stage {
     EXPECT_EQ(scene_.Get("trip"), "again");
   }
 
-  void WriteLongAfterASlowReading() {
+  void WriteAfterASlowReading(Duration time) {
     scene_.Pass(11s);
     network_.Cut(scene_.compute(0).host(), host_, scene_.now() + 300ms);
     Send("slow");
-    scene_.Pass(1s);
+    scene_.Pass(time);
     scene_.Put("trip", "other");
     Send("prompt");
     scene_.Pass(1s);
@@ -241,7 +241,7 @@ TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {
 }
 
 TEST_F(AbandonedWrites, ASlowReadingOfAClockMakesNoLaterWriteSeemOne) {
-  Stage().WriteLongAfterASlowReading();
+  for (const Duration time : {400ms, 1000ms}) Stage().WriteAfterASlowReading(time);
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAStallOfTheLaneAlone) {
