@@ -53,7 +53,7 @@ The range's state lists its witnesses. Each is **serving**, since some position,
 4. **Take-over.** A majority of voters asks no witness. Any other basis fences and rechecks every witness that the best log names, and adopts no log below a note.
    It awaits a silent one until that is declared lost. One that has no note bars nothing, but stores the promise.
 5. **Letting go.** A note is freed only when the record that ended its use has committed, and either every member holds that record or a quorum's marks cover it.
-6. **An adopted swap.** Until its start record commits, a successor counts neither the newcomer nor the leaving member as a third copy.
+6. **An adopted swap.** Until its start record commits, a successor counts neither the newcomer nor the leaving member alone as a third copy: it needs all four, or marks. This rule is [built](bugs/an-adopted-swap-counts-the-leaving-member.md).
 
 | Event | What happens |
 | --- | --- |
@@ -86,7 +86,7 @@ A, B and C are members, D is a newcomer, and V, W and X are witnesses. "Goes bac
 
 **A wrong guess.** Rule 5 first said "three members hold it". That passed with swaps and with changes of witness, and failed only with both together: it is now `NO_EVERY_MEMBER`.
 
-**`NO_DOUBT_LEAVER` needs no witness, and is today's rule.** `HeldByThree` doubts only the newcomer, and `reconfigure.pml` checks marks with one owner only. By a reading of the code, the loss also needs D to be away throughout the second term,
+**`NO_DOUBT_LEAVER` needs no witness, and was the program's rule until step 1.** `HeldByThree` doubted only the newcomer, and `reconfigure.pml` checks marks with one owner only. By a reading of the code, the loss also needs D to be away throughout the second term,
 A and B to go back no further than their marks, and both C and the last owner to be silent at the take-over. It has not been reproduced in the program.
 
 ## What was checked
@@ -97,14 +97,14 @@ The model has three members, two witnesses and a spare. "Records" are the first 
 | --- | --- | --- | --- |
 | 2 + 1 | Changes of witness | 708,862 | Usual |
 | 1 + 1 | Changes, and two faults before the take-over | 471,615 | Usual |
-| 2 + 0 | A swap | 153,949 | Usual |
+| 2 + 0 | A swap | 153,892 | Usual |
 | 4 | Changes, and a swap for a witness | 3.1 million | Usual |
 | 3 | Changes, a split, a seal and marks | 148,911 | Usual |
 | 4 | Changes by the rule for zones | 39,346 | Usual |
 | 2 + 2 | Changes | 6.1 million | Deep |
 | 1 + 2 | Changes and two faults | 4.8 million | Deep |
 | 2 + 0 | A swap for a witness, and two faults | 1.7 million | Deep |
-| 2 + 0 | That swap, changes and marks | 849,511 | Deep |
+| 2 + 0 | That swap, changes and marks | 847,638 | Deep |
 | 4 | Changes, a split, a seal and marks | 2.7 million | Deep |
 | 3 | Those and a swap | 490,095 | Deep |
 
@@ -129,7 +129,7 @@ Each step can land by itself, since a range with an empty list behaves as today.
 
 | Step | Files | Change |
 | --- | --- | --- |
-| 1 | `compute/owner/replication/replicator.cc` | Rule 6 in `HeldByThree`, with a scenario for `NO_DOUBT_LEAVER` first. It does not depend on the rest. |
+| 1 | `compute/owner/replication/replicator.cc` | Done: rule 6 is in `HeldByThree`, with the scenario `AnAdoptedSwapNeedsMarksWhileTheNewcomerIsAway`. |
 | 2 | `protocol/log/record.h`, `range_state.*`; `docs/formats/log.md` | A record `kWitnesses` carries the whole list. The state keeps `{node, since, retired}` for each, and a split's child gets them with `since` 0. It needs a new level, a new version of the state, and golden samples. |
 | 3 | New `protocol/wire/witness_calls.h`; `operations.*`, `permissions.*` | `FenceWitness{range, epoch}` returns a ticket and the note. `Note` carries many pairs of ticket and rank, and with no rank is the recheck. `FreeNote{range, epoch}` frees one. A restart voids tickets. |
 | 4 | New `memory/replica/witness/notes.*`; `call_server.cc`, `restart/recovery.cc`, `inventory.cc` | A table from range to promise and note, apart from the replicas. Changes go through the journal and are durable before the reply. The table is saved before the journal is trimmed. The inventory lists it. |

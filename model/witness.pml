@@ -83,15 +83,17 @@ hidden byte i, j, n, set, third, count, stays_open, stale_logs_are_refuted;
 #define HOLDS(r) (me.holds[r] >= n)
 #define MARKED(r) (node[r].mark >= RANK(o, n))
 
-/* Rule 6: the members that count as a third copy. A successor cannot tell how a swap was about to end. */
+/* Rule 6: the members that count as a third copy. A successor cannot tell how a swap was about to end,
+   so it needs all four. */
 inline known_members() {
   third = last.members & me.log[me.commit].members;
 #ifdef NO_DOUBT_LEAVER
   third = (COUNT(last.members) == 4 && me.commit < me.start -> 7 : third)
 #else
-  third = (COUNT(last.members) == 4 && me.commit < me.start -> STAYERS : third)
+  third = (COUNT(last.members) == 4 && me.commit < me.start -> last.members : third)
 #endif
 }
+#define COPIES_NEEDED (me.commit < me.start && COUNT(third) == 4 -> 4 : 3)
 
 /* Rule 2: a witness counts if every record from the commit point on has it serving. */
 inline counted_witnesses() {
@@ -232,7 +234,7 @@ end:
        known_members();
        on_quorum(63);
        do
-       :: n > me.commit -> set = SET_OF(HOLDS) & third; if :: COUNT(set) >= 3 -> break :: else -> n-- fi
+       :: n > me.commit -> set = SET_OF(HOLDS) & third; if :: COUNT(set) >= COPIES_NEEDED -> break :: else -> n-- fi
        :: else -> break
        od;
        commit_to(n)

@@ -83,8 +83,6 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       late != adoption.unanswered.end() ? follower.Await(*late->second) : follower.Attach();
     }
   }
-  if (followers_.size() > wire::kReplicaCount) newcomer_ = &followers_.back();
-  newcomer_added_at_ = first_commit_;
 }
 
 size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes) {
@@ -363,8 +361,10 @@ bool Replicator::CompleteIsDue() const {
 // But it would not ask a newcomer, if two disks went back to before the record that adds it.
 // And one in quarantine may have forgotten its promise to a later owner, whom the other two would
 // then know of. So it counts only once a quorum has confirmed this owner since its fence.
+// An adopted set of four needs all four until the start record commits: any one of them may hold a
+// record that drops another, whom a take-over from that log would not ask.
 Position Replicator::HeldByThree() const {
-  std::array<Position, wire::kReplicaCount> highest{};  // Descending.
+  std::array<Position, Votes::kSwapSize> highest{};  // Descending.
   for (const Follower& follower : followers_) {
     const bool is_known = &follower != newcomer_ || commit_ >= newcomer_added_at_;
     const bool is_ours =
@@ -374,7 +374,8 @@ Position Replicator::HeldByThree() const {
       if (held > place) std::swap(held, place);
     }
   }
-  return highest.back();
+  const bool needs_four = !serving() && range().replicas.size() > wire::kReplicaCount;
+  return needs_four ? highest.back() : highest[wire::kReplicaCount - 1];
 }
 
 Position Replicator::Committable() const {

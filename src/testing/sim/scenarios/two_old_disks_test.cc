@@ -164,6 +164,31 @@ TEST_F(Scenario, AnAdoptedNewMemberIsNoThirdCopyEither) {
   EXPECT_FALSE(OpensOn(scene, std::move(backups)));
 }
 
+// The newcomer alone may hold the record that ends the swap. Its log would not name node 2, so a
+// take-over would not ask that node if the other two went back.
+TEST_F(Scenario, AnAdoptedSwapNeedsMarksWhileTheNewcomerIsAway) {
+  Scene scene(4);
+  SetEtcdAway(scene, true);
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  scene.Pass(1s);
+  scene.RestartComputeAndClient();
+  scene.memory(3).Kill();
+  EXPECT_FALSE(scene.Take(scene.first));
+  SetEtcdAway(scene, false);
+  EXPECT_TRUE(scene.Take(scene.first));
+}
+
+TEST_F(Scenario, ASwapIsAdoptedWithoutEtcdIfAllFourAnswer) {
+  Scene scene(4);
+  SetEtcdAway(scene, true);
+  ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, {"memory-0", "memory-1", "memory-3"}}));
+  scene.Pass(1s);
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(scene.first));
+  scene.Put("x", "new");
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
 // Nodes 0 and 1 hold the write. A new owner starts without it, as node 0 goes back and node 1 is
 // declared lost. Node 2 then loses its disk and its promise, and the first owner fills it.
 TEST_F(Scenario, ADeposedOwnerTakesNoNodeThatForgotItsPromiseForAThirdCopy) {
