@@ -17,6 +17,11 @@ option(WEIR_PRECOMPILE "Precompile the libraries' headers; see cmake/precompiled
 set(WEIR_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # Debian's libraries have the symbol names of GCC 12. Its std::stable_sort calls a deprecated
+  # function, which Clang blames on every user.
+  add_compile_options(-fclang-abi-compat=17 -Wno-deprecated-declarations)
+endif()
 if(WEIR_SANITIZE)
   include(cmake/sanitizers.cmake)
 endif()

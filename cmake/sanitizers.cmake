@@ -5,9 +5,6 @@ add_link_options(-fsanitize=${WEIR_SANITIZE})
 add_compile_definitions(WEIR_SANITIZED)
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
-  # Debian's libraries have the symbol names of GCC 12. Its std::stable_sort calls a deprecated
-  # function, which Clang blames on every user.
-  add_compile_options(-fclang-abi-compat=17 -Wno-deprecated-declarations)
   # GCC defines these by itself.
   if(WEIR_SANITIZE MATCHES address)
     add_compile_definitions(__SANITIZE_ADDRESS__)
