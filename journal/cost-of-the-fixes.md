@@ -42,3 +42,17 @@ It ran with `--keys 3000000 --seconds 6` on a quiet 32-core machine, each build 
 
 The peaks do not differ by more than the runs do. The steady Redis load takes about 3% less CPU and time, probably since requests now wait for a clock by key and not by group.
 The lost third has not come back. The rules were not timed one by one.
+
+The same comparison with all corrections did not bear those two readings out.
+
+| | f42caaea | 251726b4 |
+| --- | --- | --- |
+| C++ client: peak | 1,143, 1,213, 1,127 | **1,045, 1,012, 1,086** |
+| The same in seven more pairs | 1,197, 1,208, 1,170, 1,143, 1,169, 1,218, 1,260 | **1,076, 1,142, 1,143, 1,107, 1,112, 1,128, 1,149** |
+| In those, CPU seconds for a million: compute nodes | 3.1 to 3.4 | **3.5 to 3.7** |
+| Memory nodes | 4.7 to 4.9 | 4.7 to 4.8 |
+| Redis protocol: peak | 328, 331, 317 | 319, 327, 333 |
+| At 200,000/s: CPU seconds for a million | 32.9, 32.5, 32.7 | 34.5, 32.1, 33.5 |
+
+So the C++ client's peak is 6% to 9% lower, and the Redis path's is unchanged. All of the loss is in the compute nodes, which take about a tenth more CPU.
+The likely cause is that [every request now notes its key](late-writes.md) in a table of 2 MiB a lane, which is a cache miss. That was not profiled.

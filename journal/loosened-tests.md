@@ -126,3 +126,12 @@ One test was turned round, and that hid a loss. It is back.
 | The password, the feed's copies, the undone base, the gap before a base of version 1 | As strict or stricter. |
 | Three tests of `test_fencing.py` that repeat their trial (4f3d9f3b) | They fail on 0.4.1, where I ran them once. But they were **looser than needed**: one success in 60 s passed, whatever the other trials got. A trial should be repeated only a few times, and only after a lost lease. |
 | The long lease in `test_redis_clients.py` (4f3d9f3b) | **Looser than needed** for the release build. It hides the `BUSY` that connections which share keys can now get by default. No check of a value changed. |
+
+A second checker (a model) read the changes that followed. It found no check of a value loosened.
+
+| Change | Verdict |
+| --- | --- |
+| The three trials of `test_fencing.py`, and the long lease above (46a18497) | Stricter again. A trial is repeated only after a lost lease, and at most four times outside the sanitizers. Its other reply then goes unchecked. The release build has the default lease back. |
+| The large delete (365d6331) | **Looser.** It freezes a proxy, and no longer a compute node. |
+| An overtaken write in a healed simulated cluster (a15242ad) | **Looser than 0.4.1.** Half a lease matches the manual, but nothing checks that another connection used the key. |
+| One wrong clock after two starts (7f4b1853) | No looser than 0.4.1, but **looser than needed**. Any two other nodes' starts excuse refusals for the rest of the run. It also narrows the manual's promise. |
