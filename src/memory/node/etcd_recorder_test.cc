@@ -187,6 +187,7 @@ TEST_F(EtcdRecorderTest, ARunsMarkCoversOnlyTheRangesThatItOutdatesOnFormerFolde
   EXPECT_TRUE(MarkRun(8));
   EtcdRecorder next(etcd_.endpoints(), "cluster", "memory-0", 9);
   EXPECT_EQ(next.ReadMark(real.pair_id, real.run).value().outdated, (std::set<RangeId>{7, 8}));
+  recorder_.reset();  // Its stop saves to `stand_in`.
 }
 
 TEST_F(EtcdRecorderTest, AMarkIsMissingUnlessItNamesTheFoldersInTheirCluster) {
