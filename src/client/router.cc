@@ -87,6 +87,15 @@ class LoopRouter final : public Router {
     Read(key, /*presence_only=*/false, std::move(done));
   }
 
+  void Write(std::span<const Operation> steps, Completion& to, uint64_t tag) override {
+    Submitter::Write(steps, to, tag);
+  }
+
+  void Read(std::string_view key, bool presence_only, Completion& to, uint64_t tag) override {
+    Read(key, presence_only,
+         [this, &to, tag](Status status, Value value) { to.OnRead(tag, status, value, read_at_); });
+  }
+
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
     MultiGetInto(keys, nullptr, std::move(done));
   }

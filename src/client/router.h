@@ -5,14 +5,10 @@
 #include <vector>
 
 #include "client/allowance.h"
+#include "client/submitter.h"
 #include "client/writes/patient_parties.h"
 #include "common/io/loop/loop.h"
 #include "protocol/lease/lease_periods.h"
-#include "weir/store.h"
-
-namespace weir::wire {
-struct Stamp;
-}
 
 namespace weir::client {
 
@@ -24,7 +20,7 @@ class Locator;
 // It checks each operation, and takes a share of its Allowance. Writes then numbers a write, and
 // Reads runs the rest, such as a Scan or a MultiGet over a Snapshot. Each call that they make is an
 // PendingCall, which the Dispatcher sends, and sends again, on the Link that the Locator finds.
-class Router : public Store {
+class Router : public Submitter {
  public:
   // Whether every callback has run.
   virtual bool idle() const = 0;
