@@ -85,6 +85,15 @@ def test_the_pages_are_sound_and_hold_all_that_alerts_and_docs_name(shared_clust
     assert "weir_owner_writes_total" not in cluster.metrics("memory-0")
 
 
+def test_a_loops_times_are_parts_of_its_life(shared_cluster):
+    page = shared_cluster.metrics("memory-0")
+    life = time.time() - page["process_start_time_seconds"] + 1
+    cpu, asleep, sending = (page[f'weir_loop_{part}_seconds_total{{loop="leases"}}']
+                            for part in ("cpu", "asleep", "send"))
+    assert 0 < cpu < page["process_cpu_seconds_total"] + 0.1
+    assert sending > 0 and asleep > 0 and sending + asleep < life
+
+
 def test_each_request_is_timed_once_by_resp_and_by_its_owner(shared_cluster):
     cluster = shared_cluster
 

@@ -9,6 +9,7 @@
 #include "common/base/counter.h"
 #include "common/base/gauge.h"
 #include "common/base/histogram.h"
+#include "common/io/loop/loop_totals.h"
 #include "common/io/loop/resident.h"
 #include "node/background_log.h"
 
@@ -81,6 +82,29 @@ void AddProcess(Page& page) {
       .counter.value = BackgroundLog::DroppedLineCount();
 }
 
+void AddLoops(Page& page) {
+  // Indexed by io::LoopTotals::Kind.
+  constexpr std::array<std::pair<std::string_view, std::string_view>, io::LoopTotals::kKindCount>
+      kNames{{
+          {"weir_loop_cpu_seconds_total", "Time that an event loop had a CPU."},
+          {"weir_loop_runnable_seconds_total", "Time that an event loop waited for a CPU."},
+          {"weir_loop_asleep_seconds_total", "Time between an event loop's turns."},
+          {"weir_loop_send_seconds_total", "Time that an event loop spent in sending on sockets."},
+          {"weir_loop_receive_seconds_total", "Time that an event loop spent in reading sockets."},
+          {"weir_loop_sends_total", "An event loop's sends on sockets."},
+          {"weir_loop_receives_total", "An event loop's reads of sockets."},
+          {"weir_loop_periods_total",
+           "Periods, in each of which an event loop sends once on a socket."},
+      }};
+  for (const auto& [loop, values] : io::LoopTotals::All()) {
+    for (size_t kind = 0; kind < kNames.size(); ++kind) {
+      const auto [name, help] = kNames[kind];
+      page.Add(name, help, MetricType::Counter, {"loop", loop}).counter.value =
+          static_cast<double>(values[kind]) / (name.ends_with("_seconds_total") ? 1e9 : 1);
+    }
+  }
+}
+
 ClientMetric::Histogram Cumulative(const Histogram::Totals& totals) {
   ClientMetric::Histogram result{.sample_sum = totals.seconds};
   for (size_t i = 0; i < totals.counts.size(); ++i) {
@@ -98,6 +122,7 @@ ClientMetric::Histogram Cumulative(const Histogram::Totals& totals) {
 std::string MetricsPage(ProcessKind kind) {
   Page page;
   AddProcess(page);
+  AddLoops(page);
   for (const Counter* counter : Counter::All()) {
     page.Add(counter->name(), counter->help(), MetricType::Counter, counter->label())
         .counter.value = counter->value();

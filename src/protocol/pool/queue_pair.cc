@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/fifo.h"
+#include "common/base/histogram.h"
 #include "common/rpc/channel.h"
 #include "protocol/pool/verb_format.h"
 
@@ -18,6 +19,11 @@ constexpr size_t kForeseenCount = 8;
 constexpr int kRoundTripSampleCount = 128;
 constexpr Duration kRoundTripRiseMax = 5ms;  // In one sample.
 constexpr size_t kBulkSize = 2 * kMiB;
+
+constexpr std::string_view kWait = "weir_owner_verbs_wait_seconds";
+constexpr std::string_view kWaitHelp = "From posting a batch of verbs to a memory node's answer.";
+Histogram execution_waits(kWait, kWaitHelp, {"until", "executed"});
+Histogram flush_waits(kWait, kWaitHelp, {"until", "flushed"});
 
 class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
  public:
@@ -77,6 +83,12 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Instant at;
   };
 
+  // An executed batch with the flag.
+  struct Flushing {
+    size_t flush_count = 0;
+    Instant sent_at;
+  };
+
   // All that ends with a connection.
   struct Link {
     Link(std::unique_ptr<io::Stream> stream, rpc::Channel::Receiver& receiver)
@@ -91,8 +103,8 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Fifo<Sent> batches;
     size_t transfer_size = 0;  // Of those.
     Fifo<Posted> posted;
-    Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
-    Fifo<size_t> flush_counts;  // How many of those each batch with the flag has.
+    Fifo<Tag> flushes;  // Accepted, and waiting for the disk.
+    Fifo<Flushing> flushing;
   };
 
   // Enters a verb in a batch with room for it, and returns where to encode it.
@@ -147,6 +159,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     if (link_->batches.empty()) return false;
     const Sent batch = link_->batches.Pop();
     link_->transfer_size -= batch.transfer_size;
+    execution_waits.Observe(loop_.now() - batch.at);
     round_trip_ += std::min<Duration>(loop_.now() - batch.at - round_trip_, kRoundTripRiseMax) /
                    kRoundTripSampleCount;
     const size_t flushes_before = link_->flushes.size();
@@ -169,7 +182,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
         listener_.OnCompletion(completion);
       }
     }
-    if (batch.flushes) link_->flush_counts.Push(link_->flushes.size() - flushes_before);
+    if (batch.flushes) link_->flushing.Push({link_->flushes.size() - flushes_before, batch.at});
     return results.done();
   }
 
@@ -185,12 +198,14 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   bool OnFlushed(std::string_view body) {
     bool durable = false;
     size_t batch_count = 0;
-    if (!Decode(body, durable, batch_count) || batch_count > link_->flush_counts.size()) {
+    if (!Decode(body, durable, batch_count) || batch_count > link_->flushing.size()) {
       return false;
     }
     const VerbStatus status = durable ? VerbStatus::kOk : VerbStatus::kDiskFailed;
     for (; batch_count > 0; --batch_count) {
-      for (size_t left = link_->flush_counts.Pop(); left > 0; --left) {
+      const Flushing batch = link_->flushing.Pop();
+      flush_waits.Observe(loop_.now() - batch.sent_at);
+      for (size_t left = batch.flush_count; left > 0; --left) {
         if (left > kForeseenCount) listener_.Foresee(link_->flushes.items()[kForeseenCount]);
         listener_.OnCompletion({Verb::kFlush, status, link_->flushes.Pop()});
       }

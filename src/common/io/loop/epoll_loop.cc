@@ -129,12 +129,18 @@ void EpollLoop::Turn(Duration timeout) {
 void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   stall_watch_.emplace(*this);
+  totals_.Publish(stall_watch_->name());
+  StallWatch::Usage usage = stall_watch_->usage();
   Turn(0ns);
   Instant turn_end = Now();
   for (Duration busy_time{}; !stopping_;) {
     WaitAndTurn(Instant::max(), AwaitPeriod());
     const Instant last_end = std::exchange(turn_end, Now());
     busy_time += turn_end - turn_start_;
+    const StallWatch::Usage last_usage = std::exchange(usage, stall_watch_->usage());
+    totals_.Add(LoopTotals::kCpu, usage.running - last_usage.running);
+    totals_.Add(LoopTotals::kRunnable, usage.runnable - last_usage.runnable);
+    totals_.Add(LoopTotals::kAsleep, turn_start_ - last_end);
     set_busy_share((busy_share() * kBusyMemory + std::min(turn_end - turn_start_, kBusyTurnMax)) /
                    (kBusyMemory + (turn_end - last_end)));
     const Duration spacing =
@@ -175,6 +181,7 @@ bool EpollLoop::AwaitPeriod() {
 
 void EpollLoop::BeginPeriod() {
   period_start_ = now();
+  totals_.Add(LoopTotals::kPeriods);
   send_count_before_ = std::exchange(send_count_, 0);
   sends_renewed_ = false;
   if (!relays() || period_length_ == 0ns) RenewSends();

@@ -10,6 +10,7 @@
 #include "common/base/slot_table.h"
 #include "common/io/loop/event_loop.h"
 #include "common/io/loop/inbox.h"
+#include "common/io/loop/loop_totals.h"
 #include "common/io/loop/stall_watch.h"
 #include "common/io/loop/thread_pool.h"
 #include "common/io/net/handshake_triage.h"
@@ -79,6 +80,7 @@ class EpollLoop final : public EventLoop {
   }
   // Bytes of Weir's own protocol are about to leave on one socket.
   void CountSend() { ++send_count_; }
+  LoopTotals& totals() { return totals_; }
   Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
   // in a storm those that have begun would all time out behind them.
@@ -152,6 +154,7 @@ class EpollLoop final : public EventLoop {
   ByteQueue send_queue_;
   std::array<HandshakeTriage, 2> triages_;
   bool stopping_ = false;
+  LoopTotals totals_;
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
   Inbox inbox_;                            // Its tasks may own watchers.
   Resolver resolver_{*this};               // Its threads post to the inbox.

@@ -19,6 +19,15 @@ class StallWatch {
   // The log calls the loop by the name of this thread.
   explicit StallWatch(Loop& loop);
 
+  // The thread's totals.
+  struct Usage {
+    Duration running{};
+    Duration runnable{};  // Waiting for a CPU.
+  };
+  // As of the last sample, which is a few turns old at most.
+  Usage usage() const { return usage_; }
+  const std::string& name() const { return name_; }
+
   // The thread was to pause between two turns until `due`, and has now woken.
   void OnPaused(Instant due, Instant now);
   // The loop's clock has just been read. `due` is when the turn was wanted, even without input.
@@ -26,12 +35,6 @@ class StallWatch {
   void OnTurnEnded(Instant now);
 
  private:
-  // The thread's totals.
-  struct Usage {
-    Duration running{};
-    Duration runnable{};  // Waiting for a CPU.
-  };
-
   Usage ReadUsage() const;
   // Returns how long the thread has waited for a CPU since the last sample; 0 if that is recent.
   Duration Sample(Instant now);

@@ -10,12 +10,15 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/counter.h"
+#include "common/base/histogram.h"
 
 namespace weir::io {
 
 struct SocketStream::Traffic {
   Counter sent;
   Counter received;
+  Histogram input_waits;
+  Histogram output_waits;
 };
 
 namespace {
@@ -40,18 +43,34 @@ constexpr size_t kEncryptedSizeMax = 2 * kMiB;
 // The kernel's times are coarse by this much at most.
 constexpr Duration kJiffy = 10ms;
 
+constexpr std::string_view kInputWait = "weir_net_input_wait_seconds";
+constexpr std::string_view kInputWaitHelp = "For each read, since its last packet arrived.";
+constexpr std::string_view kOutputWait = "weir_net_output_wait_seconds";
+constexpr std::string_view kOutputWaitHelp =
+    "For each send, since the turn of its first bytes began.";
+
 // Indexed by Service.
 SocketStream::Traffic traffic[] = {
     {{"weir_net_plain_sent_bytes_total", "Bytes sent on RESP connections."},
-     {"weir_net_plain_received_bytes_total", "Bytes received on RESP connections."}},
+     {"weir_net_plain_received_bytes_total", "Bytes received on RESP connections."},
+     {kInputWait, kInputWaitHelp, {"service", "plain"}},
+     {kOutputWait, kOutputWaitHelp, {"service", "plain"}}},
     {{"weir_net_owner_sent_bytes_total", "Bytes sent between clients and owners."},
-     {"weir_net_owner_received_bytes_total", "Bytes received between clients and owners."}},
+     {"weir_net_owner_received_bytes_total", "Bytes received between clients and owners."},
+     {kInputWait, kInputWaitHelp, {"service", "owner"}},
+     {kOutputWait, kOutputWaitHelp, {"service", "owner"}}},
     {{"weir_net_verbs_sent_bytes_total", "Bytes sent for one-sided verbs."},
-     {"weir_net_verbs_received_bytes_total", "Bytes received for one-sided verbs."}},
+     {"weir_net_verbs_received_bytes_total", "Bytes received for one-sided verbs."},
+     {kInputWait, kInputWaitHelp, {"service", "verbs"}},
+     {kOutputWait, kOutputWaitHelp, {"service", "verbs"}}},
     {{"weir_net_replica_sent_bytes_total", "Bytes sent for calls to replicas."},
-     {"weir_net_replica_received_bytes_total", "Bytes received for calls to replicas."}},
+     {"weir_net_replica_received_bytes_total", "Bytes received for calls to replicas."},
+     {kInputWait, kInputWaitHelp, {"service", "replica"}},
+     {kOutputWait, kOutputWaitHelp, {"service", "replica"}}},
     {{"weir_net_lease_sent_bytes_total", "Bytes sent for leases."},
-     {"weir_net_lease_received_bytes_total", "Bytes received for leases."}},
+     {"weir_net_lease_received_bytes_total", "Bytes received for leases."},
+     {kInputWait, kInputWaitHelp, {"service", "lease"}},
+     {kOutputWait, kOutputWaitHelp, {"service", "lease"}}},
 };
 
 SocketStream::Traffic& TrafficOf(std::optional<Service> service) {
@@ -286,6 +305,7 @@ ssize_t SocketStream::Receive(std::span<char> room) {
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
   msghdr message{
       .msg_iov = &piece, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const Instant began = Now();
   const ssize_t count = recvmsg(socket().get(), &message, 0);
   if (count <= 0) return count;
   const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
@@ -295,6 +315,9 @@ ssize_t SocketStream::Receive(std::span<char> room) {
           ? now.wall
           : DurationOf(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp)))),
       now);
+  loop().totals().Add(LoopTotals::kReceives);
+  loop().totals().Add(LoopTotals::kReceiving, Now() - began);
+  traffic_.input_waits.Observe(std::max<Duration>(began - arrivals_.arrival(), 0ns));
   return count;
 }
 
@@ -332,7 +355,9 @@ void SocketStream::Flush() {
   const bool has_news = !backed_up_ && size > 0;
   const bool was_held =
       std::exchange(output_held_, has_news && !TakeSend() && size < kFullSendSize);
+  if (!was_held) held_since_ = loop().now();
   if (has_news && !output_held_) {
+    traffic_.output_waits.Observe(Now() - held_since_);
     // After an error the output stays, and the socket reports the error in the next turn.
     FillAndSend(SIZE_MAX);
     backed_up_ = sendable() > 0;
@@ -381,10 +406,11 @@ int SocketStream::Send(size_t size_max) {
     size_max -= size;
     return size_max > 0 && message.msg_iovlen < pieces.size();
   });
+  const Instant began = Now();
   const ssize_t count = sendmsg(socket().get(), &message, MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN ? 0 : errno;
   output_.Consume(count);
-  CountSent(count, !output_.empty());
+  CountSent(count, !output_.empty(), began);
   return 0;
 }
 
@@ -393,6 +419,7 @@ int SocketStream::SendEncrypted(size_t size_max) {
     const bool fresh = encrypted_size_ == 0;
     Buffer& records = fresh ? loop().record_buffer() : unsent_records_;
     if (fresh && !EncryptBatch(std::min(kBatchSize, size_max - size), records)) return EPROTO;
+    const Instant began = Now();
     const ssize_t count = send(socket().get(), records.data(), records.size(), MSG_NOSIGNAL);
     const int error = count < 0 && errno != EAGAIN ? errno : 0;
     if (count > 0) records.Consume(count);
@@ -405,7 +432,7 @@ int SocketStream::SendEncrypted(size_t size_max) {
       unsent_records_.Append(records.view());
       records.Clear();
     }
-    if (count > 0) CountSent(count, !all_went || (size >= size_max && !output_.empty()));
+    if (count > 0) CountSent(count, !all_went || (size >= size_max && !output_.empty()), began);
     if (!all_went) return error;
   }
   return 0;
@@ -427,7 +454,9 @@ bool SocketStream::EncryptBatch(size_t size_max, Buffer& records) {
   return false;
 }
 
-void SocketStream::CountSent(size_t count, bool fell_short) {
+void SocketStream::CountSent(size_t count, bool fell_short, Instant began) {
+  loop().totals().Add(LoopTotals::kSends);
+  loop().totals().Add(LoopTotals::kSending, Now() - began);
   traffic_.sent.Add(count);
   if (in_crowd()) loop().CountCrowdBytes(count);
   loop().CountSocketCall(fell_short);

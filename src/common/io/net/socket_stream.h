@@ -93,7 +93,7 @@ class SocketStream final : public Stream, Watcher {
   int Send(size_t size_max);
   int SendEncrypted(size_t size_max);
   bool EncryptBatch(size_t size_max, Buffer& records);
-  void CountSent(size_t count, bool fell_short);
+  void CountSent(size_t count, bool fell_short, Instant began);
   void OnWritable();
   void Linger();
   void SendEndNotice();
@@ -119,6 +119,7 @@ class SocketStream final : public Stream, Watcher {
   size_t encrypted_size_ = 0;
   Buffer remainder_;  // Input that the receiver has not used.
   ArrivalClock arrivals_{ReadClocks()};
+  Instant held_since_;
   bool yielded_ = false;      // The remainder is offered again before more is read.
   bool unread_ = false;       // The last read filled its room.
   bool output_held_ = false;  // It waits for the next period.
