@@ -33,7 +33,8 @@ bool Caller::OnFrame(std::string_view frame) {
   Code code = Code::kOk;
   if (!reader(id, code)) return false;
   std::string_view body = reader.rest();
-  if (code != Code::kOk && !(IsKnown(code) && Decode(reader.rest(), body))) return false;
+  const bool is_failure = code != Code::kOk && code != Code::kPart;
+  if (is_failure && !(IsKnown(code) && Decode(reader.rest(), body))) return false;
   if (id == 0 && code == Code::kUnreachable) {
     Close(code, absl::UnavailableError(std::string(body)));
     return true;
@@ -41,8 +42,9 @@ bool Caller::OnFrame(std::string_view frame) {
   last_heard_ = loop_.now();
   ++reply_count_;
   replies_size_ += sizeof(uint32_t) + frame.size();
-  if (pending_.Find(id) != nullptr) pending_.Take(id).done(code, body);
-  return true;
+  Pending* call = pending_.Find(id);
+  if (call == nullptr) return true;
+  return code == Code::kPart ? call->done(code, body) : pending_.Take(id).done(code, body);
 }
 
 void Caller::OnClose(const absl::Status& reason) {

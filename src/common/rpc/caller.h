@@ -14,6 +14,7 @@ namespace weir::rpc {
 //
 //   request frame: type, id, fields         reply frame: id, code, fields or detail
 //
+// A request with `kHasParts` may get any number of parts before its reply: see Code::kPart.
 // A reply with id 0 is the last, and stands for every call that has had none: see Server::Stop().
 //
 // It connects on demand, also after a break, so the caller paces its retries. Calls reach the peer
@@ -35,12 +36,23 @@ class Caller final : Channel::Receiver {
     const CallId id =
         pending_.Add(subject, [done = std::move(done)](Code code, std::string_view body) mutable {
           Result<typename Request::Reply> result{.code = code};
+          if (code == Code::kPart) {
+            result = {.is_part = true};
+            if constexpr (requires { Request::kHasParts; }) {
+              if (!Decode(body, result.reply)) return false;
+              // A copy, as it may abandon its call.
+              Callback{done}(result);
+              return true;
+            }
+            return false;
+          }
           if (code != Code::kOk) {
             result.detail = body;
           } else if (!Decode(body, result.reply)) {
             result = {.code = Code::kLost, .detail = "the peer sent a malformed reply"};
           }
           done(result);
+          return true;
         });
     const auto type = static_cast<uint32_t>(Request::kType);
     const size_t size =
@@ -87,7 +99,7 @@ class Caller final : Channel::Receiver {
         : subject(its_subject), done(std::move(callback)) {}
 
     const void* subject;
-    absl::AnyInvocable<void(Code, std::string_view)> done;
+    absl::AnyInvocable<bool(Code, std::string_view)> done;  // False for a malformed part.
   };
 
   Channel::Receiver& AsReceiver() { return *this; }

@@ -28,6 +28,8 @@ enum class Code : uint8_t {
   // This attempt may take effect.
   kUncertain = 12,  // The owner logged the write but lost the range before it committed.
   kLost = 13,       // Made locally: the connection broke.
+  // Only on the wire, and only for a request with `kHasParts`: like kOk, but more replies follow.
+  kPart = 17,
 };
 
 // Whether an overloaded server may refuse a call unread. It is so for a caller that goes on sending
@@ -55,6 +57,7 @@ struct Result {
   Code code = Code::kOk;
   Reply reply;              // Only for kOk.
   std::string_view detail;  // Only for failures.
+  bool is_part = false;     // The call goes on, and its callback will run again.
 
   bool ok() const { return code == Code::kOk; }
 };

@@ -16,6 +16,7 @@ struct ReplyTo {
   uint64_t session = 0;
   uint64_t call = 0;
   Meter::Charge charge;
+  size_t replied_size = 0;  // In parts.
 };
 
 // Who may make a call.
@@ -72,7 +73,16 @@ class Server {
     Session* session = FindOpen(to);
     if (session == nullptr || (to.charge.size > 0 && DropIfUnread(*session, to))) return;
     const size_t size = session->channel->Send(to.call, Code::kOk, reply);
-    OnAnswered(*session, to, size);
+    OnAnswered(*session, to, to.replied_size + size);
+  }
+  // Sends a part, and leaves the call open. False if the call has ended instead.
+  template <class Message>
+  [[nodiscard]] bool ReplyInPart(ReplyTo& to, const Message& part) {
+    Session* session = FindOpen(to);
+    if (session == nullptr || (to.charge.size > 0 && DropIfUnread(*session, to))) return false;
+    to.replied_size += session->channel->Send(to.call, Code::kPart, part);
+    if (session->account) session->account->OnPart();
+    return true;
   }
   void Fail(ReplyTo to, Code code, std::string_view detail = {});
 
@@ -107,6 +117,7 @@ class Server {
       if (to.charge.size > 0) meter.Settle(to.charge, size);
       Declare(held_size());
     }
+    void OnPart() { Declare(held_size()); }
     void OnBuffersChanged();
 
     size_t unsent() const override;

@@ -17,6 +17,7 @@ enum class ReplicaCall : uint8_t {
   kGrant = 3,
   kAdvance = 4,
   kLookup = 5,
+  kLookupBatch = 55,
   kReadRows = 6,
   kFetchLog = 7,
   kFetchCheckpoint = 8,

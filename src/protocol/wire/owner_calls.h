@@ -31,6 +31,8 @@ enum class OwnerCall : uint8_t {
   kOpenFeed = 40,
   kPollFeed = 41,
   kReadFeed = 42,
+  kWriteBatch = 50,
+  kGetBatch = 51,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,

@@ -16,6 +16,7 @@
 #include "common/rpc/test_loop.h"
 #include "protocol/pool/queue_pair.h"
 #include "protocol/pool/verb_format.h"
+#include "protocol/wire/batches.h"
 #include "protocol/wire/clock_calls.h"
 #include "protocol/wire/digest_calls.h"
 #include "protocol/wire/feed_calls.h"
@@ -51,6 +52,7 @@ Lines Messages() {
   schema.AddMessages<Write, Extend, Vouch, Get, Scan, Hold, Release, HoldLane, ReleaseLane, Pin,
                      Unpin, Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict,
                      Confirm, HotKeys, Report>();
+  schema.AddMessages<WriteBatch, GetBatch, LookupBatch>();
   schema.AddMessages<PreparePurge, Purge>();
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, AcceptClock,
                      CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,
