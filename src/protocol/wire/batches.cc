@@ -64,7 +64,7 @@ class ItemOut {
   uint16_t flags_ = 0;
 };
 
-bool GetFlags(Reader& reader, uint8_t& flags) {
+bool GetFlags(Reader& reader, uint16_t& flags) {
   const std::string_view rest = reader.rest();
   if (rest.size() < sizeof flags) return false;
   flags = Load<uint16_t>(rest.data());
@@ -137,7 +137,8 @@ void GetBatch::Item::Put(Buffer& out, Context& last) const {
 bool GetBatch::Item::Get(Reader& reader, Context& last) {
   uint16_t flags = 0;
   if (!GetFlags(reader, flags) ||
-      (flags & ~(kHasReadingParty | kHasStamp | kUnchanged | kPresenceOnly | kReadIsSheddable)) != 0 ||
+      (flags & ~(kHasReadingParty | kHasStamp | kUnchanged | kPresenceOnly | kReadIsSheddable)) !=
+          0 ||
       ((flags & kHasReadingParty) != 0 && !GetFixed(reader, last.party)) ||
       ((flags & kHasStamp) != 0 && !reader(at))) {
     return false;

@@ -74,7 +74,7 @@ class ItemWriter {
 
  private:
   Buffer bytes_;
-  Item::Context last_;
+  typename Item::Context last_;
   uint32_t count_ = 0;
 };
 
