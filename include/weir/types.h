@@ -63,6 +63,9 @@ struct Operation {
     // For Store::EraseRange(), and alone in its transaction. Erases from `key` towards `value`, as
     // far as one range goes. Outcome::new_value says where the rest starts, if there is any.
     kEraseRange,
+    // A kIncrement that does not tell the sum. To give it a floor, follow it with a kCheck of
+    // kAtLeast.
+    kAdd,
   };
   // What must hold for the step to be applied.
   enum class Condition : uint8_t {
@@ -80,6 +83,9 @@ struct Operation {
     kNeverExpires,
     kExpiresSooner,  // Than the step's `expiry` says.
     kExpiresLater,   // Or never.
+    // These compare decimal integers, and take an absent key for 0. The step fails on other values.
+    kAtLeast,
+    kAtMost,
   };
   // What the outcome tells about the key as it was before this step.
   enum class Report : uint8_t { kNothing, kPresence, kValue, kSize, kPart, kExpiry };
@@ -96,7 +102,7 @@ struct Operation {
   std::string_view key;
   std::string_view value;
   Condition condition = Condition::kAlways;
-  std::string_view expected;  // For kEquals and kNotEquals.
+  std::string_view expected;  // For kEquals, kNotEquals, kAtLeast and kAtMost.
   Report report = Report::kNothing;
   Expiry expiry = Expiry::kUsual;
   int64_t expiry_ms = 0;

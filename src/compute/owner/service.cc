@@ -286,10 +286,16 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       if (is_numbered && operations_.size() == count_max) return HandleLong(to, request);
       return lane_.server.Fail(to, Code::kInvalid, "the write is malformed");
     }
-    if (const Status status = wire::Validate(operations_); !status.ok()) {
-      return lane_.server.Fail(to, Code::kInvalid, status.message);
+    if (const Status status = wire::Validate(operations_, lane_.directory.level()); !status.ok()) {
+      return RefuseInvalid(to, request, status);
     }
     Submit(to, request, std::span<const Operation>(operations_));
+  }
+
+  // An earlier attempt may have met an owner that already knew of a higher level.
+  void RefuseInvalid(Requester to, const wire::Write& request, Status why) {
+    const bool may_pass = request.in_doubt && why.message == wire::kNeedsUpgrade.message;
+    lane_.server.Fail(to, may_pass ? Code::kRetry : Code::kInvalid, why.message);
   }
 
   void HandleLong(Requester to, const wire::Write& request) {
@@ -301,8 +307,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lane_.waiting_bytes += request.operations.size();
     LongWrite::Prepare(lane_, request, lifetime_.Guard([this, to](const auto& write) {
       lane_.waiting_bytes -= write->bytes.size();
-      if (!write->validity.ok())
-        return lane_.server.Fail(to, Code::kInvalid, write->validity.message);
+      if (!write->validity.ok()) return RefuseInvalid(to, write->request, write->validity);
       Submit(to, write->request, write);
     }));
   }

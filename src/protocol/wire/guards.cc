@@ -26,6 +26,7 @@ bool LeavesState(const Operation& change, const Operation& guard) {
     case Kind::kErase:
       return !was_absent;
     case Kind::kIncrement:
+    case Kind::kAdd:
       return was_absent || change.amount != 0;
     case Kind::kAppend:
       return !change.value.empty();

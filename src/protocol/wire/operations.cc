@@ -12,6 +12,8 @@ constexpr uint8_t kFailed = 3;
 constexpr uint8_t kHasNumbers = 4;
 constexpr uint8_t kHasExpiry = 8;
 
+constexpr uint32_t kFloorsLevel = 3;
+
 // Keeps small negative numbers short.
 uint64_t ZigZag(int64_t number) {
   return (static_cast<uint64_t>(number) << 1) ^ (number < 0 ? UINT64_MAX : 0);
@@ -26,8 +28,7 @@ bool ReadSigned(Reader& reader, Signed& number) {
 }
 
 bool IsKnown(const Operation& step) {
-  return step.kind <= Operation::Kind::kEraseRange &&
-         step.condition <= Operation::Condition::kExpiresLater &&
+  return step.kind <= Operation::Kind::kAdd && step.condition <= Operation::Condition::kAtMost &&
          step.report <= Operation::Report::kExpiry && step.expiry <= Operation::Expiry::kAt;
 }
 
@@ -110,7 +111,7 @@ bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations
   return true;
 }
 
-Status Validate(std::span<const Operation> operations) {
+Status Validate(std::span<const Operation> operations, uint32_t level) {
   if (operations.empty()) return {Status::Code::kInvalid, "a transaction needs at least one step"};
   size_t total = 0;
   for (const Operation& step : operations) {
@@ -121,6 +122,11 @@ Status Validate(std::span<const Operation> operations) {
     if ((step.reserved[0] | step.reserved[1]) != 0) return kUnknownField;
     if (!IsKnown(step)) {
       return {Status::Code::kInvalid, "a step has an unknown kind, condition, report or expiry"};
+    }
+    const bool has_bound = ComparesIntegers(step.condition);
+    if (has_bound && !ParseInteger(step.expected)) return {Status::Code::kInvalid, kNotAnInteger};
+    if (level < kFloorsLevel && (has_bound || step.kind == Operation::Kind::kAdd)) {
+      return kNeedsUpgrade;
     }
     if (step.expiry_ms != 0 && !SetsDeadline(step)) {
       return {Status::Code::kInvalid, "expiry_ms needs Expiry::kAfter or Expiry::kAt"};

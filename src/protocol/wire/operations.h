@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/codec.h"
+#include "common/base/level.h"
 #include "common/base/rows.h"
 #include "weir/types.h"
 
@@ -27,8 +28,12 @@ inline constexpr Status kLongKey{Status::Code::kInvalid, "a key is limited to 4 
 inline constexpr Status kUnknownField{
     Status::Code::kInvalid, "a reserved field is not zero: the program needs a newer library"};
 
-// The limits and the one-group rule. The message is a constant.
-Status Validate(std::span<const Operation> operations);
+inline constexpr Status kNeedsUpgrade{
+    Status::Code::kInvalid, "ADDBY, IFGE and IFLE need `weir upgrade finish` to be run first"};
+
+// The limits and the one-group rule. The message is a constant. A step must also be known to every
+// owner at the cluster's level, since any of them may get a retry.
+Status Validate(std::span<const Operation> operations, uint32_t level = kKnownLevel);
 
 // True for a put or an erase that needs no decision.
 inline bool IsBlind(const Operation& step) {
@@ -36,9 +41,21 @@ inline bool IsBlind(const Operation& step) {
          step.report == Operation::Report::kNothing && step.expiry != Operation::Expiry::kKeep;
 }
 
+inline bool AddsInteger(const Operation& step) {
+  return step.kind == Operation::Kind::kIncrement || step.kind == Operation::Kind::kAdd;
+}
 // True if the step works out a new value from the old one.
 inline bool Modifies(const Operation& step) {
-  return step.kind >= Operation::Kind::kIncrement && step.kind <= Operation::Kind::kExpire;
+  return AddsInteger(step) ||
+         (step.kind >= Operation::Kind::kIncrementFloat && step.kind <= Operation::Kind::kExpire);
+}
+inline bool ComparesIntegers(Operation::Condition condition) {
+  return condition == Operation::Condition::kAtLeast || condition == Operation::Condition::kAtMost;
+}
+// True if the condition compares the key's value with Operation::expected.
+inline bool Compares(Operation::Condition condition) {
+  return condition == Operation::Condition::kEquals ||
+         condition == Operation::Condition::kNotEquals || ComparesIntegers(condition);
 }
 inline bool SetsDeadline(const Operation& step) { return step.expiry >= Operation::Expiry::kAfter; }
 inline bool Puts(const Operation& step) {

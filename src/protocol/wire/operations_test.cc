@@ -41,7 +41,7 @@ TEST(Operations, NumbersSurviveEncoding) {
 
 TEST(Operations, AStepThatCannotBeMeantIsRefused) {
   EXPECT_EQ(Verdict({{.reserved = {0, 1}}}), kInvalid);
-  EXPECT_EQ(Verdict({{.kind = static_cast<Kind>(12)}}), kInvalid);
+  EXPECT_EQ(Verdict({{.kind = static_cast<Kind>(13)}}), kInvalid);
   EXPECT_EQ(Verdict({{.kind = Kind::kPut, .expiry_ms = 5}}), kInvalid);
   EXPECT_EQ(Verdict({{.kind = Kind::kEraseRange}, {}}), kInvalid);
   EXPECT_EQ(Verdict({{.kind = Kind::kOverwrite, .first = -1}}), kInvalid);
@@ -53,7 +53,7 @@ TEST(Operations, AStepThatCannotBeMeantIsRefused) {
 TEST(Operations, UnnamedKindsConditionsAndReportsAreMalformed) {
   for (const size_t field : {0, 1, 2}) {
     std::string bytes = EncodeAll({{}});
-    bytes[field] = "\x0c\x0a\x06"[field];
+    bytes[field] = "\x0d\x0c\x06"[field];
     std::vector<Operation> steps;
     EXPECT_FALSE(DecodeOperations(bytes, steps));
   }

@@ -28,12 +28,10 @@ Denial DenyInterval(const io::User& user, std::string_view verb, const io::KeySe
                      AllKeys(interval.start, interval.end));
 }
 
+// An addition does so even without its sum, by whether it overflows.
 bool RevealsValue(const Operation& step) {
-  return ReportsBytes(step) || step.report == Operation::Report::kExpiry ||
-         step.kind == Operation::Kind::kIncrement ||
-         step.kind == Operation::Kind::kIncrementFloat ||
-         step.condition == Operation::Condition::kEquals ||
-         step.condition == Operation::Condition::kNotEquals ||
+  return ReportsBytes(step) || step.report == Operation::Report::kExpiry || AddsInteger(step) ||
+         step.kind == Operation::Kind::kIncrementFloat || Compares(step.condition) ||
          step.condition == Operation::Condition::kExpiresSooner ||
          step.condition == Operation::Condition::kExpiresLater;
 }

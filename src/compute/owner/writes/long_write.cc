@@ -9,9 +9,9 @@ bool UsesWatch(const Operation& step) {
   return step.kind == Operation::Kind::kWatch || step.condition == Operation::Condition::kUnchanged;
 }
 
-void Examine(LongWrite& write) {
+void Examine(LongWrite& write, uint32_t level) {
   const bool decoded = wire::DecodeOperations(write.request.operations, write.operations);
-  write.validity = decoded ? wire::Validate(write.operations)
+  write.validity = decoded ? wire::Validate(write.operations, level)
                            : Status{Status::Code::kInvalid, "the write is malformed"};
   if (!write.validity.ok()) return;
   const auto [lowest, highest] = std::ranges::minmax_element(write.operations, {}, &Operation::key);
@@ -32,13 +32,12 @@ void LongWrite::Prepare(Lane& lane, const wire::Write& request,
   write->bytes.Append(request.operations);
   write->request = request;
   write->request.operations = write->bytes.view();
-  lane.options.worker->Submit(
-      [&loop = lane.loop, write = std::move(write), done = std::move(done)]() mutable {
-        Examine(*write);
-        loop.Post([write = std::move(write), done = std::move(done)]() mutable {
-          done(std::move(write));
-        });
-      });
+  lane.options.worker->Submit([&loop = lane.loop, level = lane.directory.level(),
+                               write = std::move(write), done = std::move(done)]() mutable {
+    Examine(*write, level);
+    loop.Post(
+        [write = std::move(write), done = std::move(done)]() mutable { done(std::move(write)); });
+  });
 }
 
 void LongWrite::Evaluate(Lane& lane, std::shared_ptr<LongWrite> write, TimeSpan now, Task done) {

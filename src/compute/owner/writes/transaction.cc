@@ -25,6 +25,10 @@ bool MayBeTooLong(UnixMs life, TimeSpan now) {
   return now.disputed > std::max(kExcessAllowed, life / kExcessDivisor);
 }
 
+std::optional<int64_t> IntegerOf(const std::optional<Excerpt>& value) {
+  return value ? ParseInteger(value->bytes) : 0;
+}
+
 class Evaluation {
  public:
   Evaluation(const Values& values, Watches& watches, TimeSpan now, Effect& effect)
@@ -83,6 +87,7 @@ class Evaluation {
     std::optional<Excerpt> old = reads ? Current(step, written) : std::nullopt;
     if (old && HasPassed(old->deadline)) old.reset();
 
+    if (wire::ComparesIntegers(step.condition) && !IntegerOf(old)) return Failure::kNotAnInteger;
     deadline_ = DeadlineAfter(step, old ? old->deadline : 0, now_);
     Outcome outcome = Reported(step, old);
     outcome.applied = step.kind != Kind::kRead && Meets(step, old);
@@ -161,6 +166,10 @@ class Evaluation {
         return old && OrForEver(old->deadline) < OrForEver(deadline_);
       case Condition::kExpiresLater:
         return old && OrForEver(old->deadline) > OrForEver(deadline_);
+      case Condition::kAtLeast:
+        return IntegerOf(old) >= ParseInteger(step.expected);
+      case Condition::kAtMost:
+        return IntegerOf(old) <= ParseInteger(step.expected);
     }
     return false;
   }
@@ -177,7 +186,8 @@ class Evaluation {
         Write(MutationOf(step, now_), written, nullptr);
         return Failure::kNone;
       case Kind::kIncrement:
-        return Increment(step, old ? old->bytes : "0", written, outcome);
+      case Kind::kAdd:
+        return Increment(step, IntegerOf(old), written, outcome);
       case Kind::kIncrementFloat:
         return IncrementFloat(step, old ? old->bytes : "0", written, outcome);
       case Kind::kAppend:
@@ -197,12 +207,12 @@ class Evaluation {
     return Failure::kNone;
   }
 
-  Failure Increment(const Operation& step, std::string_view old, std::optional<Written>& written,
-                    Outcome& outcome) {
-    const std::optional<int64_t> number = ParseInteger(old);
+  Failure Increment(const Operation& step, std::optional<int64_t> number,
+                    std::optional<Written>& written, Outcome& outcome) {
     if (!number) return Failure::kNotAnInteger;
-    if (__builtin_add_overflow(*number, step.amount, &outcome.number)) return Failure::kOverflow;
-    std::string& sum = MakeValue(std::to_string(outcome.number));
+    if (__builtin_add_overflow(*number, step.amount, &*number)) return Failure::kOverflow;
+    if (step.kind == Kind::kIncrement) outcome.number = *number;
+    std::string& sum = MakeValue(std::to_string(*number));
     Write({step.key, sum}, written, &sum);
     return Failure::kNone;
   }

@@ -51,6 +51,45 @@ TEST_F(Transaction, ConditionsSeeTheStoredValue) {
   EXPECT_TRUE(applies("gone", Condition::kNotEquals, ""));
 }
 
+TEST_F(Transaction, BoundsCompareIntegersAndTakeAnAbsentKeyForZero) {
+  const Values values = {{"nine", "9"}, {"text", "9x"}, {"gone", std::nullopt}};
+  const auto check = [&](std::string_view key, Condition condition, std::string_view bound) {
+    return Run({{Kind::kCheck, key, "", condition, bound}}, values);
+  };
+  EXPECT_EQ(check("nine", Condition::kAtLeast, "9"), Code::kOk);
+  EXPECT_EQ(check("nine", Condition::kAtLeast, "10"), Code::kCheckFailed);
+  EXPECT_EQ(check("nine", Condition::kAtMost, "10"), Code::kOk);
+  EXPECT_EQ(check("nine", Condition::kAtMost, "-10"), Code::kCheckFailed);
+  EXPECT_EQ(check("gone", Condition::kAtLeast, "0"), Code::kOk);
+  EXPECT_EQ(check("gone", Condition::kAtLeast, "1"), Code::kCheckFailed);
+  EXPECT_EQ(check("text", Condition::kAtMost, "100"), Code::kStepFailed);
+}
+
+TEST_F(Transaction, AnAdditionKeepsItsSumToItselfAndFailsBelowItsFloor) {
+  const auto pay = [&](int64_t amount) {
+    return Run({{.kind = Kind::kPut, .key = "receipt", .value = "paid"},
+                {.kind = Kind::kAdd, .key = "cash", .amount = -amount},
+                {Kind::kCheck, "cash", "", Condition::kAtLeast, "0"}},
+               {{"cash", "100"}});
+  };
+  EXPECT_EQ(pay(100), Code::kOk);
+  EXPECT_EQ(effect_.mutations.back().value, "0");
+  EXPECT_EQ(pay(30), Code::kOk);
+  EXPECT_EQ(outcomes_[1].number, 0);
+  EXPECT_EQ(pay(101), Code::kCheckFailed);
+  EXPECT_EQ(outcomes_.size(), 3);
+}
+
+TEST_F(Transaction, BoundsAndAdditionsNeedTheirLevel) {
+  for (const Operation& step : {Operation{.kind = Kind::kAdd, .key = "k"},
+                                Operation{Kind::kCheck, "k", "", Condition::kAtMost, "1"}}) {
+    EXPECT_EQ(wire::Validate({&step, 1}, 2).message, wire::kNeedsUpgrade.message);
+    EXPECT_TRUE(wire::Validate({&step, 1}, 3).ok());
+  }
+  const Operation step{Kind::kCheck, "k", "", Condition::kAtMost, "1.5"};
+  EXPECT_EQ(wire::Validate({&step, 1}).code, Code::kInvalid);
+}
+
 TEST_F(Transaction, EachStepSeesThoseBeforeIt) {
   Run({{.kind = Kind::kPut, .key = "k", .value = "mine"},
        {.kind = Kind::kRead, .key = "k", .report = Report::kValue},

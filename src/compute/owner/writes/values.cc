@@ -15,8 +15,7 @@ constexpr size_t kPartCountMax = 16;
 Values::Entry::Entry(const Operation& step)
     : key_(step.key),
       whole_(wire::Modifies(step) || step.report == Operation::Report::kValue ||
-             step.condition == Operation::Condition::kEquals ||
-             step.condition == Operation::Condition::kNotEquals),
+             wire::Compares(step.condition)),
       only_erased_(step.kind == Operation::Kind::kErase &&
                    step.condition == Operation::Condition::kAlways &&
                    step.report == Operation::Report::kPresence) {

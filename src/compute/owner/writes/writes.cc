@@ -57,7 +57,7 @@ uint64_t PartyOf(const wire::Write& request) { return request.client + request.p
 
 bool MayLogUnforeseen(std::span<const Operation> operations) {
   return std::ranges::any_of(operations, [](const Operation& step) {
-    return wire::Modifies(step) && step.kind != Operation::Kind::kIncrement;
+    return wire::Modifies(step) && !wire::AddsInteger(step);
   });
 }
 
@@ -713,8 +713,7 @@ void Writes::Remember(const Effect& effect, std::span<const Operation> operation
       known->Set(mutation.value, mutation.deadline);
   }
   for (const Operation& step : operations) {
-    if (step.kind != Operation::Kind::kIncrement && step.kind != Operation::Kind::kIncrementFloat)
-      continue;
+    if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;
     if (const auto value = values.Find(step.key)->Get())
       counters_.Add(step.key, value->bytes, value->deadline);
   }
