@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from cluster import LONG_LEASE
 from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
@@ -119,3 +120,31 @@ def test_a_node_of_which_one_thread_stands_still(new_cluster):
             stall_one_thread(new_cluster, name)
     except TracingRefused as refusal:
         pytest.skip(str(refusal))
+
+
+@pytest.mark.parametrize("says_so", [False, True])
+def test_the_rest_of_a_load_whose_owner_answers_but_is_slow_to_commit(new_cluster, says_so):
+    keys = [b"row/%d" % number for number in range(3000)]
+    new_cluster.up(compute=1, compute_lanes=1, proxies=1, verb_latency="150ms", **LONG_LEASE)
+    with connect(new_cluster, "proxy-0") as client:
+        write(client, b"trip", b"requested")
+        assert not says_so or ask(client, b"CLIENT", b"BULK", b"ON") == "+OK"
+        client.sendall(b"".join(encode((b"SET", key, b"started" * 20)) for key in keys))
+        time.sleep(FENCE_S)
+        new_cluster.patient().set(keys[-1], "completed")
+        with client.makefile("rb") as replies:
+            assert {replies.readline()[:3] for _ in keys} <= {b"+OK", b"-BU"}
+    assert new_cluster.patient().get(keys[-1]) == b"completed"
+
+
+def test_the_later_ranges_of_a_delrange(new_cluster):
+    keys = [b"key%02d" % number for number in range(30)]
+    new_cluster.up(compute=1, compute_lanes=1, proxies=1, verb_latency="15ms", **LONG_LEASE)
+    new_cluster.run("split", keys[1].decode(), *(f"--and={key.decode()}" for key in keys[2:]))
+    with connect(new_cluster, "proxy-0") as client:
+        write(client, keys[0], b"requested")
+        client.sendall(encode((b"DELRANGE", b"key", b"kez")))
+        time.sleep(FENCE_S)
+        new_cluster.patient().set(keys[-1], "completed")
+        reply_to(client)
+    assert new_cluster.patient().get(keys[-1]) == b"completed"

@@ -57,6 +57,10 @@ struct LateWrites : testing::Test, TestCluster {
     router->ActFor(7);
     router->patient_parties().Set(7, loop.now() + 1min);
   }
+  void KeepReplying() {
+    progress.Note(loop.now());
+    After(20ms, [this] { KeepReplying(); });
+  }
 
   bool is_contended = true;
   bool has_contact = true;
@@ -209,26 +213,33 @@ TEST_F(LateWrites, EveryCallOfAReadNamesItsOwnParty) {
 
 using Loads = LateWrites;
 
-TEST_F(Loads, TheyAreBornAnewWhileTheirOwnerAnswers) {
+TEST_F(Loads, TheyAreBornAnewWhileTheirClientGetsReplies) {
   BeginLoad();
+  KeepReplying();
   HoldNextWrite(2s);
   Send("k", "1");
   EXPECT_EQ(Await(Send("k", "2")), kOk);
   EXPECT_EQ(data["k"], "2");
 }
 
-TEST_F(Loads, SoIsALongCommand) {
+TEST_F(Loads, AnOwnersSignsOfLifeDoNotCount) {
+  BeginLoad();
+  HoldNextWrite(2s);
+  EXPECT_EQ(Await(Send("k", "abandoned")), kBusy);
+  EXPECT_EQ(data["k"], "first");
+}
+
+TEST_F(Loads, NorDoTheyForALongCommand) {
   origin.progress = &progress;
   origin.is_long = true;
   HoldNextWrite(2s);
-  EXPECT_EQ(Await(Send("k", "long")), kOk);
-  HoldNextWrite(2s);
-  After(1s, [this] { progress.OnHangUp(); });
   EXPECT_EQ(Await(Send("k", "abandoned")), kBusy);
+  EXPECT_EQ(data["k"], "first");
 }
 
-TEST_F(Loads, SoIsInputThatWaitedBehindThem) {
+TEST_F(Loads, InputThatWaitedBehindThemIsBornAnewToo) {
   BeginLoad();
+  KeepReplying();
   HoldNextWrite(2s);
   EXPECT_EQ(Await(Send("k", "1")), kOk);
   EXPECT_EQ(Await(Put("k", "queued")), kOk);
@@ -243,6 +254,7 @@ TEST_F(Loads, NotSoInputThatWaitedForAnythingElse) {
 
 TEST_F(Loads, TheyArriveOverALinkThatTheyFillForLongerThanALease) {
   BeginLoad();
+  KeepReplying();
   loop.request_bytes_per_10ms = 20 * kKiB;
   for (int count = 0; count < 1000; ++count)
     Send(fmt::format("k{}", count), std::string(1000, 'v'));
@@ -252,6 +264,7 @@ TEST_F(Loads, TheyArriveOverALinkThatTheyFillForLongerThanALease) {
 
 TEST_F(Loads, NoneIsBornAnewAcrossASilence) {
   BeginLoad();
+  KeepReplying();
   HoldNextWrite(1s);
   const Answer& answer = Send("k", "late");
   FallSilent(200ms);
@@ -266,6 +279,7 @@ TEST_F(Loads, NorOnceItsOwnerWasMissed) {
   const lease::Birth queued = origin.birth;
   EXPECT_EQ(Await(answer), kBusy);
   origin.birth = queued;
+  KeepReplying();
   EXPECT_EQ(Await(Put("j", "queued")), kBusy);
   HoldNextWrite(1s);
   loop.RunFor(1ms);

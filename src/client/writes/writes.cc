@@ -13,9 +13,6 @@ using rpc::Code;
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
 constexpr Duration kProlongationMax = 20s;
-// A lease is over four times as long.
-constexpr Duration kListeningPeriod = 20ms;
-constexpr Duration kPromptness = 15ms;
 // If they all went again at once, overtaken writes could keep a slow link so full that each came
 // late again.
 constexpr size_t kResentSizeMax = 64 * kKiB;
@@ -113,8 +110,6 @@ class Writes::Write final : public PendingCall {
            writes_.loop_.now() < birth_.at + lease_periods.length();
   }
 
-  bool IsLongWork() { return Renew() && ((is_long_ && !progress_->has_hung_up()) || IsPatient()); }
-
   // True if it is to be sent again.
   bool OnLate() {
     was_late_ = Renew();
@@ -181,7 +176,7 @@ class Writes::Write final : public PendingCall {
     out_of_order_ = false;
     is_resent_ = was_late_;
     if (is_resent_) writes_.resent_size_ += operations_.size();
-    const bool insists = (is_long_ || step_count_ > 1) && IsLongWork();
+    const bool insists = is_long_ || (step_count_ > 1 && IsPatient());
     return caller.Call(
         wire::Write{.client = writes_.client_,
                     .number = number_,
@@ -297,7 +292,7 @@ class Writes::Write final : public PendingCall {
   uint32_t step_count_;
   Slab<Write>::Index place_ = 0;
   lease::Birth birth_;
-  lease::Progress* progress_;
+  const lease::Progress* progress_;
   Instant began_;
   uint64_t barrier_;
   // Its neighbours by number, among all unresolved writes.
@@ -338,11 +333,7 @@ class Writes::Write final : public PendingCall {
 };
 
 Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin)
-    : loop_(loop),
-      dispatcher_(dispatcher),
-      client_(loop.Random()),
-      origin_(origin),
-      owners_timer_(loop, [this] { ListenForOwners(); }) {
+    : loop_(loop), dispatcher_(dispatcher), client_(loop.Random()), origin_(origin) {
   if (origin == nullptr) return;
   deadlines_.emplace(loop, origin->lease_periods, [this] { dispatcher_.Wake(); });
   dispatcher.locator().move_listener().set_on_standby(
@@ -379,10 +370,7 @@ void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& all
   Number(write);
   write.group_ = group;
   write.issue_ = started_count_;
-  if (origin_ != nullptr) {
-    ChooseBranch(write);
-    if (!owners_timer_.armed()) owners_timer_.After(kListeningPeriod);
-  }
+  if (origin_ != nullptr) ChooseBranch(write);
   write.before_ = std::exchange(chain_ends_[write.chain()], &write);
   if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
@@ -511,27 +499,6 @@ void Writes::Remove(Write& write) {
 
 void Writes::AdvanceFloor() {
   while (lowest_ != nullptr && lowest_->given_up_) Remove(*lowest_);
-}
-
-// The client of a load hears nothing behind a write that is stuck, so one owner holds all back.
-void Writes::ListenForOwners() {
-  if (lowest_ != nullptr) owners_timer_.After(kListeningPeriod);
-  Instant all_heard_at = loop_.now();
-  std::vector<lease::Progress*> works;
-  const Link* last_probed = nullptr;
-  for (Write* write = lowest_; write != nullptr; write = write->higher_) {
-    if (!write->IsLongWork()) continue;
-    if (works.empty() || works.back() != write->progress_) works.push_back(write->progress_);
-    Link* const owner = write->owner_;
-    const Instant heard_at = owner != nullptr ? owner->caller().last_heard() : Instant();
-    all_heard_at = std::min(all_heard_at, std::max(heard_at, write->began_));
-    // It may hold a write for long without a word.
-    if (owner != nullptr && loop_.now() - write->began_ >= kPromptness &&
-        std::exchange(last_probed, owner) != owner) {
-      deadlines_->Probe(*owner);
-    }
-  }
-  for (lease::Progress* progress : works) progress->Note(all_heard_at);
 }
 
 }  // namespace weir::client

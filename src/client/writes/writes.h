@@ -29,8 +29,7 @@ namespace weir::client {
 //    write is refused; if an earlier attempt may have been logged, further ones only find that out.
 // 5. A range delete is in the chain of its first key only. So it is not sent until the floor has
 //    passed the writes that had ended as unknown, and writes to its keys wait likewise for it.
-// 6. A write is born anew by its connection's lease::Progress. For a load or a long command, which
-//    may wait long for a busy owner, it is progress too when all their owners have been heard from.
+// 6. A write is born anew by its connection's lease::Progress.
 class Writes {
  public:
   using Callback = std::variant<WriteCallback, TransactionCallback>;
@@ -65,7 +64,6 @@ class Writes {
   void Renumber(Write& first);
   void Remove(Write& write);
   void AdvanceFloor();
-  void ListenForOwners();
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
@@ -73,7 +71,6 @@ class Writes {
   lease::Origin* const origin_;
   std::optional<Deadlines> deadlines_;  // With an origin.
   PatientParties patient_parties_;
-  io::Timer owners_timer_;
   size_t resent_size_ = 0;  // Of the attempts in flight at writes that have been overtaken.
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;

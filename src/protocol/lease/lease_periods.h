@@ -169,8 +169,9 @@ class LeasePeriods {
 struct Origin {
   LeasePeriods& lease_periods;
   Birth birth;
-  Progress* progress = nullptr;  // Of their connection, if they may be born anew. It outlasts them.
-  // The command is expected to outlast its due time, so its owner's answers count as progress.
+  // Of their connection, if they may be born anew. It outlasts them.
+  const Progress* progress = nullptr;
+  // The command may outlast its due time. If it does, its keys are reserved for a second try.
   bool is_long = false;
 };
 

@@ -7,12 +7,16 @@
 
 namespace weir::lease {
 
-// How a Redis connection's long work gets on. Such work outlasts its writes' due times, so they are
-// born anew at each sign of progress. But after a gap of a lease's length their client may have
-// given up, so those from before it keep their births. See journal/long-work-born-anew.md.
+// When the client of a long Redis pipeline has heard from its port. Such a pipeline outlasts its
+// writes' due times, so they are born anew at each reply. But after a gap of a lease's length the
+// client may have given up, so those from before it keep their births. Nothing that the client
+// cannot see may count. See journal/long-work-born-anew.md.
 class Progress {
  public:
   explicit Progress(Duration length) : length_(length) {}
+
+  Duration length() const { return length_; }
+  Instant last() const { return last_; }
 
   void Note(Instant time) {
     if (time >= last_ + length_) {
@@ -33,16 +37,11 @@ class Progress {
     return now >= last_ + length_ ? std::optional(last_) : std::nullopt;
   }
 
-  // The client will send no more, and so may have given up.
-  void OnHangUp() { has_hung_up_ = true; }
-  bool has_hung_up() const { return has_hung_up_; }
-
  private:
   const Duration length_;
   Instant last_;
   Instant gap_start_;
   Instant gap_end_;
-  bool has_hung_up_ = false;
 };
 
 }  // namespace weir::lease

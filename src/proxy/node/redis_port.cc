@@ -71,6 +71,7 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.read_at = [](const Store& store) -> const wire::Stamp& {
     return static_cast<const client::Router&>(store).read_at();
   };
+  options.routes = &lane.router->locator().routes();
   options.cursors = &cursors_;
   options.clients = common_.clients;
   options.slow_log = common_.slow_log;

@@ -13,6 +13,10 @@
 #include "proxy/resp/commands/slow_log.h"
 #include "weir/store.h"
 
+namespace weir {
+class RouteMap;
+}
+
 namespace weir::resp {
 
 // As many as the limit on open files allows, with a quarter left for the node's own use.
@@ -54,6 +58,8 @@ struct Options {
   Store* store_for_large_reads = nullptr;
   // See client::Router::read_at(). With it, the GETs of a key need not wait for one another.
   const wire::Stamp& (*read_at)(const Store&) = nullptr;
+  // The ranges that the store knows of. A DELRANGE goes to all of those at once.
+  const RouteMap* routes = nullptr;
   CursorExchange* cursors = nullptr;
   // These two are shared by all of the process's servers.
   std::shared_ptr<Clients> clients = std::make_shared<Clients>();

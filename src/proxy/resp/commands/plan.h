@@ -71,6 +71,9 @@ struct ScanPlan {
   std::string feed_cursor;
   std::optional<std::string> feed_until;
   uint64_t block_ms = 0;  // What is left of it.
+  // Of a range delete: its writes that are under way, and why the first one failed that did.
+  size_t erasing_count = 0;
+  std::optional<std::string> failure;
 
   size_t size() const {
     return bounds.start.size() + bounds.end.size() + (pattern ? pattern->size() : 0) +

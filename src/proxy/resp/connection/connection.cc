@@ -115,7 +115,7 @@ size_t Connection::OnData(std::string_view bytes) {
     if (session_.authenticated) last_progress_ = shared_.loop.now();
     return bytes.size();
   }
-  const bool was_idle = wait_ == Wait::kInput && input_.empty() && pipeline_.empty();
+  const bool was_idle = wait_ == Wait::kInput && input_.empty() && pipeline_.empty() && !reserve_;
   const Instant arrival = fence_.OnReceived(bytes, next_start_);
   if (was_idle) pipeline_.progress().Excuse(arrival);
   pipeline_.BeginBatch();
@@ -126,7 +126,7 @@ size_t Connection::OnData(std::string_view bytes) {
   if (wait_ == Wait::kInput && input_.empty()) {
     if (was_idle) {
       burst_ = {};
-      pipeline_.SetLongBurst(false);
+      replies_renew_ = false;
     }
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
@@ -145,7 +145,6 @@ size_t Connection::OnData(std::string_view bytes) {
 
 void Connection::OnCalled() {
   if (session_.quitting) return;
-  ExcuseWait();
   ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
   for (bool more = true; more;) {
     std::string_view input = input_.front();
@@ -157,12 +156,33 @@ void Connection::OnCalled() {
   AfterCommands();
 }
 
-// A long burst is not stuck while it waits for its own client, or a load while it waits its turn.
-void Connection::ExcuseWait() {
-  const bool awaits_turn = wait_ == Wait::kLaneRoom && pipeline_.empty() && IsBulk();
-  if (!(awaits_turn || AwaitsReader()) || !IsLongBurst()) return;
-  pipeline_.progress().Note(answered_at_);
-  pipeline_.progress().Excuse(shared_.loop.now());
+void Connection::OnReply() {
+  if (reserve_) {
+    reserve_->EndReply();
+    if (!std::exchange(reserve_has_grown_, true)) reserve_timer_.Within(0ns);
+  } else if (replies_renew_) {
+    pipeline_.progress().Note(shared_.loop.now());
+  }
+}
+
+void Connection::ReleaseReserve() {
+  if (!reserve_) return;
+  reserve_has_grown_ = false;
+  lease::Progress& progress = pipeline_.progress();
+  const Duration spacing = std::min<Duration>(progress.length() / 3, 1s);
+  const bool is_needed =
+      !stop_began_ && IsBulk() &&
+      (!pipeline_.empty() || (wait_ != Wait::kInput && !session_.quitting && HasRoom()));
+  const bool is_due = shared_.loop.now() >= progress.last() + spacing && reserve_->count() > 0;
+  const size_t kept_count = std::min(ReplyReserve::kCount, reserve_->count() - (is_due ? 1 : 0));
+  if (reserve_->Release(is_needed ? kept_count : 0, stream_->Output()))
+    progress.Note(shared_.loop.now());
+  if (!is_needed) {
+    reserve_.reset();
+    if (session_.quitting || stop_began_ || AwaitsReader()) ReviewSoon();
+  } else if (reserve_->count() > 0) {
+    reserve_timer_.At(progress.last() + spacing);
+  }
 }
 
 Connection::Wait Connection::RunCommands(std::string_view& input,
@@ -184,7 +204,6 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     }
     const bool is_long = next_->is_long();
     if (is_long && !visit.HasTimeForLongStep()) return Wait::kTurn;
-    if (is_long) pipeline_.progress().Note(shared_.loop.now());
     if (next_->is_write()) {
       const InputFence::Verdict verdict = fence_.Judge(next_start_, next_end_, next_->birth);
       if (verdict == InputFence::Verdict::kWait) return Wait::kFence;
@@ -311,9 +330,14 @@ void Connection::SubmitError(std::string_view error, std::string_view command_na
 
 void Connection::AfterCommands() {
   pipeline_.EndVisit();
-  const bool is_long = IsLongBurst();
-  pipeline_.SetLongBurst(is_long);
-  pipeline_.SetPatient(is_long && IsBulk());
+  replies_renew_ = IsLongBurst();
+  const bool is_load = replies_renew_ && IsBulk();
+  pipeline_.SetPatient(is_load);
+  if (reserve_) {
+    reserve_timer_.Within(0ns);
+  } else if (is_load && wait_ != Wait::kInput && shared_.options.origin && !stop_began_) {
+    reserve_.emplace();
+  }
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   held_replies_.OnWaiting(/*for_input=*/wait_ == Wait::kInput && !session_.quitting);
@@ -326,7 +350,6 @@ void Connection::AfterCommands() {
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
-  pipeline_.progress().OnHangUp();
   pipeline_.StopBlocking();
   AfterCommands();
   return true;
@@ -335,12 +358,17 @@ bool Connection::OnEndOfInput() {
 void Connection::OnClose(const absl::Status& /*reason*/) { Close(); }
 
 Buffer& Connection::Output() {
+  if (reserve_) return reserve_->output();
   if (stream_) return stream_->Output();
   discarded_ = Buffer();
   return discarded_;
 }
 
-void Connection::Splice(Buffer& reply) { stream_ ? stream_->Splice(reply) : reply.Clear(); }
+void Connection::Splice(Buffer& reply) {
+  if (stream_ && !reserve_) return stream_->Splice(reply);
+  Output().Append(reply.view());
+  reply.Clear();
+}
 
 void Connection::OnProgress() {
   answered_at_ = shared_.loop.now();
@@ -451,11 +479,14 @@ bool Connection::HasBacklogRoom() const {
 
 void Connection::Review() {
   if (stream_) DeclareHeldSize();
+  ReleaseReserve();
   if (stop_began_) ReviewStop();
   if (session_.quitting) return ReviewEnd();
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
   if (HasRoom()) {
-    watched_unsent_size_ = 0;
+    // A client that had replies to read has not waited in vain.
+    if (std::exchange(watched_unsent_size_, 0) > 0 && replies_renew_)
+      pipeline_.progress().Excuse(shared_.loop.now());
     return shared_.connection_scheduler.Call(*this);
   }
   wait_ = Wait::kRoom;
@@ -526,6 +557,8 @@ void Connection::Close() {
   shared_.options.clients->Remove(record_);
   fence_.OnClosed();
   stream_.reset();
+  reserve_.reset();
+  replies_renew_ = false;
   session_.quitting = true;
   session_.transaction.reset();
   session_.ForgetWatches();

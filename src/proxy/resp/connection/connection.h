@@ -11,6 +11,7 @@
 #include "proxy/resp/connection/held_replies.h"
 #include "proxy/resp/connection/input_fence.h"
 #include "proxy/resp/connection/pipeline.h"
+#include "proxy/resp/connection/reply_reserve.h"
 #include "proxy/resp/syntax/parser.h"
 
 namespace weir::resp {
@@ -70,6 +71,7 @@ class Connection final : io::Stream::Receiver,
 
   Buffer& Output() override;
   void Splice(Buffer& reply) override;
+  void OnReply() override;
   size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
   void OnProgress() override;
   void OnShed() override;
@@ -86,7 +88,7 @@ class Connection final : io::Stream::Receiver,
   bool ShedsNext();
   bool IsBulk() const;
   bool IsLongBurst() const;
-  void ExcuseWait();
+  void ReleaseReserve();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit);
   void Submit(std::unique_ptr<Request> request);
@@ -122,6 +124,8 @@ class Connection final : io::Stream::Receiver,
   Pipeline pipeline_;
   HeldReplies held_replies_{shared_.loop, [this] { SubmitHeldReplies(); }};
   Buffer discarded_;
+  std::optional<ReplyReserve> reserve_;  // While it is a load that has had to wait.
+  io::Timer reserve_timer_{shared_.loop, [this] { ReleaseReserve(); }};
 
   ByteQueue input_;
   std::unique_ptr<Request> next_;  // Parsed, but not begun.
@@ -138,6 +142,8 @@ class Connection final : io::Stream::Receiver,
   Instant answered_at_ = Instant::min();
   Burst burst_;
   Wait wait_ = Wait::kInput;
+  bool replies_renew_ = false;  // The writes of a short burst are never born anew.
+  bool reserve_has_grown_ = false;
   bool input_ended_ = false;
   bool dismissed_ = false;
   bool output_ended_ = false;

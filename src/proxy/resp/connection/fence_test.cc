@@ -284,6 +284,32 @@ TEST_F(Fence, OnlyTheWritesOfALongPipelineAreBornAnewByItsReplies) {
   }
 }
 
+TEST_F(Fence, ALoadsClientKeepsHearingRepliesDuringAStall) {
+  constexpr size_t kCount = 20'000;
+  for (const Duration stall : {2s, 6s}) {
+    size_t late_count = 0;
+    rig_.store.admit_write = [&] {
+      late_count += RenewedBirth() + 90ms <= rig_.loop.now() ? 1 : 0;
+      return Status{};
+    };
+    for (size_t count = 0; count < kCount; ++count)
+      peer_->unsent.Append(fmt::format("SET {} v\r\n", count));
+    while (peer_->received.empty()) Run(1ms);
+    Duration longest_silence{};
+    Instant heard = rig_.loop.now();
+    for (const Instant end = heard + stall; rig_.loop.now() < end;) {
+      const size_t size_before = peer_->received.size();
+      rig_.Turn(1ms);
+      if (peer_->received.size() > size_before) heard = rig_.loop.now();
+      longest_silence = std::max(longest_silence, rig_.loop.now() - heard);
+    }
+    Run(3s);
+    EXPECT_EQ(std::exchange(peer_->received, "").size(), kCount * 5);
+    EXPECT_EQ(longest_silence < 90ms, stall == 2s);
+    EXPECT_EQ(late_count == 0, stall == 2s);
+  }
+}
+
 TEST_F(Fence, ASlowCommandIsBornWithItsLastByte) {
   for (int count = 0; count < 1000; ++count) {
     peer_->unsent.Append(count == 0 ? "SET k " : "v");

@@ -8,6 +8,7 @@
 #include "common/base/quota.h"
 #include "common/io/security/users.h"
 #include "protocol/topology/cursor_table.h"
+#include "protocol/topology/route_map.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/permissions.h"
 #include "proxy/resp/commands/feed_reply.h"
@@ -179,8 +180,6 @@ void Pipeline::SetPatient(bool patient) {
 void Pipeline::DropReplies() {
   SetPatient(false);
   dropping_ = true;
-  is_long_burst_ = false;
-  progress_.OnHangUp();
   answered_size_ = 0;
   window_.ForEach([](PendingReply& pending_reply) {
     if (pending_reply.state == State::kDone) pending_reply.reply = Buffer();
@@ -410,7 +409,7 @@ void Pipeline::Send(PendingReply& pending_reply) {
     case Kind::kScan:
       return SendScan(pending_reply);
     case Kind::kEraseRange:
-      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start);
+      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds);
   }
 }
 
@@ -449,26 +448,41 @@ void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Va
 }
 
 // Unlike Store::EraseRange(), it writes to every range for this party and with the command's birth.
-void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
+void Pipeline::SendErase(PendingReply& pending_reply, const Bounds& keys) {
   Request& request = *pending_reply.request;
-  const Bounds& keys = request.plan.scan->bounds;
-  const Operation step{Operation::Kind::kEraseRange, start, keys.end};
-  const bool has_begun = start != keys.start;
-  if (has_begun && !progress_.has_hung_up()) {
-    progress_.Note(loop_.now());
-    request.birth.at = progress_.Renewed(request.birth.at);
-  }
+  ++request.plan.scan->erasing_count;
+  const Operation step{Operation::Kind::kEraseRange, keys.start, keys.end};
   store_.ActFor(party_);
-  SetOrigin(request.birth, /*is_long=*/has_begun);
-  store_.Transact({&step, 1}, [this, &pending_reply, has_begun](Status status,
-                                                                std::span<const Outcome> outcomes) {
-    if (status.ok() && !outcomes[0].new_value.empty()) {
-      if (!cuts_erases_) return SendErase(pending_reply, outcomes[0].new_value);
-      status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
-    }
-    if (!status.ok() && has_begun) status.code = Status::Code::kUnknown;
-    OnAnswer(pending_reply, status, [](Writer reply) { reply.Ok(); });
-  });
+  SetOrigin(request.birth, /*is_long=*/false);
+  store_.Transact({&step, 1},
+                  [this, &pending_reply, keys](Status status, std::span<const Outcome> outcomes) {
+                    OnErased(pending_reply, keys, status, status.ok() ? outcomes[0].new_value : "");
+                  });
+}
+
+// The first range goes alone, so that its refusal leaves all as it was. The others go at once, as
+// far as they are known: one after another, the last would be long overdue.
+void Pipeline::OnErased(PendingReply& pending_reply, const Bounds& keys, Status status,
+                        std::string_view rest) {
+  ScanPlan& erase = *pending_reply.request->plan.scan;
+  if (!status.ok() && keys.start == erase.bounds.start)
+    return OnAnswer(pending_reply, status, [](Writer) {});
+  if (!rest.empty() && cuts_erases_)
+    status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
+  if (!status.ok() && !erase.failure) erase.failure = std::string(status.message);
+  if (status.ok() && !rest.empty()) {
+    std::vector<Bounds> pieces = {{std::string(rest), keys.end}};
+    const auto cut_at = [&](const std::string& edge, const Route& /*route*/) {
+      if (edge > pieces.back().start)
+        pieces.push_back({edge, std::exchange(pieces.back().end, edge)});
+    };
+    if (routes_ != nullptr) routes_->Visit(Bounds(pieces.front()), cut_at);
+    for (const Bounds& piece : pieces) SendErase(pending_reply, piece);
+  }
+  if (--erase.erasing_count > 0) return;
+  const std::optional<std::string> failure = std::move(erase.failure);
+  OnAnswer(pending_reply, failure ? Status{Status::Code::kUnknown, *failure} : Status{},
+           [](Writer reply) { reply.Ok(); });
 }
 
 void Pipeline::SendTransaction(PendingReply& pending_reply) {
@@ -799,11 +813,11 @@ void Pipeline::Retire() {
     }
     std::unique_ptr<PendingReply> pending_reply = window_.Pop();
     CountWait(*pending_reply, loop_.now());
-    if (is_long_burst_) progress_.Note(loop_.now());
     if (!pending_reply->planned) --planless_count_;
     answered_size_ -= pending_reply->reply.size();
     if (!pending_reply->reply.empty()) sink_.Splice(pending_reply->reply);
     if (pending_reply->usual != Usual::kNone) Write(sink_.Output(), pending_reply->usual);
+    sink_.OnReply();
     held_size_ -= std::exchange(pending_reply->charged_size, 0);
     waiting_size_ -= std::exchange(pending_reply->waiting_size, 0);
     if (pending_reply->given_up) {

@@ -36,6 +36,8 @@ class Pipeline {
     virtual Buffer& Output() = 0;
     // Moves the reply to the output.
     virtual void Splice(Buffer& reply) = 0;
+    // The output ends with a whole reply.
+    virtual void OnReply() = 0;
     virtual size_t unsent() const = 0;
     // Requests were answered or retired. It must not call Submit() or destroy the pipeline.
     virtual void OnProgress() = 0;
@@ -71,6 +73,7 @@ class Pipeline {
         patient_parties_(options.patient_parties),
         slow_log_(*options.slow_log),
         read_at_(options.read_at),
+        routes_(options.routes),
         cursors_(options.cursors),
         store_has_user_(options.store_has_user) {}
 
@@ -100,8 +103,6 @@ class Pipeline {
   // patient connection's.
   void SetPatient(bool patient);
 
-  // Whether its replies count as progress. The writes of a short burst are never born anew.
-  void SetLongBurst(bool is_long) { is_long_burst_ = is_long; }
   lease::Progress& progress() { return progress_; }
 
   // For a while, a request that has long waited for others gets BUSY when its turn comes.
@@ -156,7 +157,9 @@ class Pipeline {
   void ReadByTransaction(PendingReply& read);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
-  void SendErase(PendingReply& pending_reply, std::string_view start);
+  void SendErase(PendingReply& pending_reply, const Bounds& keys);
+  void OnErased(PendingReply& pending_reply, const Bounds& keys, Status status,
+                std::string_view rest);
   void ReadFeed(PendingReply& pending_reply);
   void ListKeys(PendingReply& pending_reply);
   void FindCursor(PendingReply& pending_reply);
@@ -186,6 +189,7 @@ class Pipeline {
   client::PatientParties* const patient_parties_;
   const SlowLog& slow_log_;
   const decltype(Options::read_at) read_at_;
+  const RouteMap* const routes_;
   CursorExchange* const cursors_;
   const bool store_has_user_;
 
@@ -220,7 +224,6 @@ class Pipeline {
   bool refusing_ = false;
   bool cuts_erases_ = false;
   bool patient_ = false;
-  bool is_long_burst_ = false;
   bool may_block_ = true;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;
