@@ -270,13 +270,16 @@ def test_false_alarms_cause_no_unknown_and_cost_no_connection(cluster):
 
 def delete_across_a_pause(cluster, keys):
     """Whether the DELRANGE was under way at the pause, and still ended well."""
+    def command_count():
+        return cluster.metrics("proxy-0")["weir_resp_commands_total"]
+
     other = cluster.patient(1)
     with connect(cluster, "proxy-0") as client:
         for key in keys:
             write(client, key, b"v")
+        count_before = command_count()
         client.sendall(encode((b"DELRANGE", b"key", b"kez")))
-        wait_until(lambda: other.get(keys[0]) is None or select.select([client], [], [], 0)[0],
-                   pause=0.001)
+        wait_until(lambda: command_count() > count_before, pause=0.001)
         with frozen(cluster, "proxy-0"):
             was_under_way = not select.select([client], [], [], 0)[0]
             time.sleep(FENCE_S)
@@ -291,7 +294,7 @@ def delete_across_a_pause(cluster, keys):
 def test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses(new_cluster):
     """No range changes owner, since a new owner may not know who used it last."""
     keys = [b"key%02d" % number for number in range(30)]
-    new_cluster.up(proxies=1, verb_latency="2ms", **LONG_LEASE)
+    new_cluster.up(proxies=1, verb_latency="20ms", **LONG_LEASE)
     new_cluster.run("split", keys[0].decode(), *(f"--and={key.decode()}" for key in keys[1:]))
     wait_until(lambda: delete_across_a_pause(new_cluster, keys))
 
