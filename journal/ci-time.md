@@ -137,7 +137,7 @@ The next run, at 875f1d2, took 1,175 s beside one build on two cores. It failed,
 
 | Option | Gain | Why not |
 | --- | --- | --- |
-| clang-tidy 22, which skips the libraries' headers | All files took 1,304 s of CPU. Version 19 takes roughly four times that, by a sample of 15 files. | With GCC 12's headers it calls every moved parameter a needless copy, and two more checks raised many new complaints. Checks would have to go, and lint only fills idle cores. This is the next saving if CPU runs short. |
+| clang-tidy 22, which skips the libraries' headers | All files took 1,304 s of CPU. Version 19 takes roughly four times that, by a sample of 15 files. | With GCC 12's headers it calls every moved parameter a needless copy, and two more checks raised many new complaints. Checks would have to go, and lint only fills idle cores. That was [a wrong diagnosis](#clang-tidy-22-after-all). |
 | Dropping clang-tidy's slowest checks | The dearest is 14% of the checks' time, and the next five about 5% each | No few checks dominate. The cost is walking the libraries' headers. |
 | clang-tidy on changed files only | Up to all of its time | A fresh clone has no base but one that is recorded by hand, and a change to a common header needs the whole run to fit anyway. |
 | Unity builds, also for clang-tidy | Not measured | Two files with a private helper of one name would break only in CI. The analyzer and some checks look only at the main file. |
@@ -168,3 +168,11 @@ A change had no check between its own tests and the whole half hour. `scripts/ch
 
 The first run, with an empty cache and all modules' tests, took 429 s and 6,460 s of CPU, with 24 jobs at idle priority on a machine that other work filled.
 The aim is five minutes on eight cores for a later run. That has not been measured.
+
+## clang-tidy 22 after all
+
+By 0.5.0 a whole run took 39 minutes, and clang-tidy 19 had grown to 16,500 s of CPU, a third of it all. A second try of version 22 gave the same 561 needless copies as before.
+Three lines among them said that `sanitizer/asan_interface.h` was not found. After that error Clang goes on with a broken tree, and the checks report what they see in it.
+With `libclang-rt-22-dev` installed, those complaints and about 45 others were gone, and one was left.
+
+So lint now uses version 22, with every check that it ran before. Six checks that have joined `bugprone-*` since are off. They object to static counters, fixed seeds in tests, enums without a zero and the like.

@@ -73,7 +73,8 @@ install_sanitizer_packages() {
 }
 
 install_lint_packages() {
-  install_packages clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck
+  # Without the sanitizers' headers, clang-tidy reports hundreds of faults that are none.
+  install_packages clang-format-19 clang-tidy-22 libclang-rt-22-dev flake8 mypy shellcheck
 }
 
 # One compiler for each core, as far as each can have 1.5 GiB. JOBS overrides it.

@@ -29,6 +29,7 @@ class CopiesByNode {
   const Entry* find(std::string_view node) const {
     return std::ranges::find(entries_, node, &Entry::first);
   }
+  // NOLINTNEXTLINE(readability-container-contains): this is that function.
   bool contains(std::string_view node) const { return find(node) != end(); }
   const wire::ReplicaSummary* at(std::string_view node) const {
     const Entry* found = find(node);
