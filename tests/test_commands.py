@@ -127,6 +127,53 @@ def test_a_step_that_fails_changes_nothing_and_takes_its_transaction_with_it(pla
     play(script)
 
 
+def test_a_floor_or_a_bound_fails_its_whole_transaction(play):
+    def script(mine, _):
+        assert mine("ADDBY @cash 100", "ADDBY @cash -101 MIN 0", "ADDBY @cash -30 min 70",
+                    "GET @cash") == ["+OK", "$-1", "+OK", "70"]
+        assert mine.transact("ADDBY @shop 71", "ADDBY @cash -71 MIN 0") == NULL
+        for conditions in "IFGE @cash 71", "IFLE @cash 9", "IFGE @no 1", "IFLE @no -1":
+            assert mine.transact("ADDBY @shop 1", conditions=conditions) == NULL
+        assert mine("MGET @cash @shop") == [["70", "$-1"]]
+        assert mine.transact("ADDBY @cash -70 MIN 0", "INCRBY @shop 70",
+                             conditions="IFGE @cash 70 IFLE @cash 100 IFGE @no 0") == ["+OK", ":70"]
+
+        mine("SET @text x")
+        for line in "ADDBY @text 1", "ADDBY @cash 1.5", "ADDBY @cash 1 MIN low":
+            assert mine(line) == [NOT_AN_INTEGER]
+        assert mine("ADDBY @shop 9223372036854775807") == [OVERFLOW]
+        for line in "ADDBY @cash 1 MIN", "ADDBY @cash 1 MAX 2", "ADDBY @cash 1 MIN 0 MIN 0":
+            assert mine(line)[0].startswith("-ERR syntax error")
+        for conditions in "IFGE @text 0", "IFLE @cash many", "IFGE @cash":
+            assert mine.transact("ADDBY @shop 1", conditions=conditions).startswith(DISCARDED)
+        assert mine("MGET @cash @shop") == [["0", "70"]]
+    play(script)
+
+
+def test_why_names_the_first_guard_that_failed(play):
+    def script(mine, other):
+        def pay(receipt, conditions=""):
+            return mine.transact("PING", f"SET @{receipt} 1", "ADDBY @cash -60 MIN 0",
+                                 conditions=f"NX @{receipt} {conditions} WHY")
+
+        def guard(number, kind, key):
+            return f'-GUARD {number} {kind} "{mine.group}{key}"'
+
+        mine.group = other.group = "{" + mine.group[-20:]
+        mine("SET @cash 100")
+        assert pay("first") == ["+PONG", "+OK", "+OK"]
+        assert pay("first") == guard(1, "NX", "first")
+        assert pay("second") == guard(3, "MIN", "cash")
+        assert pay("second", "XX @cash IFGE @cash 60") == guard(3, "IFGE", "cash")
+        mine("WATCH @flag")
+        assert pay("second", "IFLE @cash 0") == guard(2, "IFLE", "cash")
+        mine("WATCH @flag")
+        other("SET @flag 1")
+        assert pay("first") == guard(0, "WATCH", "flag")
+        assert mine("MGET @cash @second") == [["40", "$-1"]]
+    play(script)
+
+
 def test_exec_applies_nothing_unless_all_its_conditions_hold(play):
     def script(mine, _):
         mine("SET @k v")

@@ -24,6 +24,7 @@ void Incr(const Call& call);
 void Decr(const Call& call);
 void IncrBy(const Call& call);
 void DecrBy(const Call& call);
+void AddBy(const Call& call);
 void IncrByFloat(const Call& call);
 void Append(const Call& call);
 void SetRange(const Call& call);
@@ -101,10 +102,6 @@ inline constexpr std::string_view kRedisVersion = "7.0.0";
 
 // Of SET and EXEC. kAlways if the word names none.
 Operation::Condition ConditionNamed(std::string_view word);
-inline bool Compares(Operation::Condition condition) {
-  return condition == Operation::Condition::kEquals ||
-         condition == Operation::Condition::kNotEquals;
-}
 
 void FailArity(const Call& call, std::string_view name);
 void FailOption(const Call& call, std::string_view option);

@@ -1,5 +1,6 @@
 // The commands that read, write and delete whole values.
 
+#include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
 
 namespace weir::resp::handlers {
@@ -63,13 +64,13 @@ void Set(const Call& call) {
       continue;
     }
     const Condition condition = ConditionNamed(words[i]);
-    const bool is_repeat = condition == step.condition && !Compares(condition);
+    const bool is_repeat = condition == step.condition && !wire::Compares(condition);
     if (condition == Condition::kAlways || (step.condition != Condition::kAlways && !is_repeat) ||
-        (Compares(condition) && i + 1 == words.size())) {
+        (wire::Compares(condition) && i + 1 == words.size())) {
       return FailOption(call, words[i]);
     }
     step.condition = condition;
-    if (Compares(condition)) step.expected = words[++i];
+    if (wire::Compares(condition)) step.expected = words[++i];
   }
   if (!expiry.ApplyTo(call, step, Operation::Expiry::kKeep)) return;
   plan.parts.push_back({step.report == Report::kValue ? Shape::kValue : Shape::kOkIfApplied});

@@ -36,6 +36,35 @@ void WriteTime(Writer& reply, const Outcome& outcome, int64_t time_ms, int64_t u
   reply.Integer(time_ms / unit_ms + (2 * (time_ms % unit_ms) >= unit_ms ? 1 : 0));
 }
 
+std::string_view GuardName(Operation::Condition condition) {
+  switch (condition) {
+    case Operation::Condition::kAbsent:
+      return "NX";
+    case Operation::Condition::kPresent:
+      return "XX";
+    case Operation::Condition::kEquals:
+      return "IFEQ";
+    case Operation::Condition::kNotEquals:
+      return "IFNE";
+    case Operation::Condition::kAtLeast:
+      return "IFGE";
+    case Operation::Condition::kAtMost:
+      return "IFLE";
+    default:
+      return "WATCH";
+  }
+}
+
+// Counts from 1, among the queued commands.
+size_t CommandOfStep(const Plan& plan, size_t step) {
+  size_t count = 0;
+  for (size_t end = plan.check_count; end <= step; ++count) {
+    const Part& part = plan.parts[count];
+    if (part.shape != Part::Shape::kLiteral) end += part.count;
+  }
+  return count;
+}
+
 size_t SizeOfValues(std::span<const Outcome> outcomes) {
   size_t size = 0;
   for (const Outcome& outcome : outcomes) size += outcome.old_value.size();
@@ -62,9 +91,21 @@ void WriteFailure(Writer reply, Status status) {
 }
 
 void WriteExecFailure(Writer reply, Status status) {
-  if (status.code == Status::Code::kCheckFailed) return reply.NullArray();
   if (status.code != Status::Code::kStepFailed) return WriteFailure(reply, status);
   reply.Error(fmt::format("EXECABORT Transaction discarded because of: {}", status.message));
+}
+
+void WriteFailedGuard(Writer reply, const Plan& plan, size_t step) {
+  if (!plan.says_why) return plan.is_exec ? reply.NullArray() : reply.Null();
+  const Operation& guard = plan.steps[step];
+  const bool is_floor = step >= plan.check_count;
+  const size_t number =
+      is_floor ? CommandOfStep(plan, step)
+               : std::ranges::count_if(std::span(plan.steps).first(step + 1), [](auto& check) {
+                   return check.condition != Operation::Condition::kUnchanged;
+                 });
+  reply.Error(fmt::format("GUARD {} {} {}", number, is_floor ? "MIN" : GuardName(guard.condition),
+                          Printable(guard.key)));
 }
 
 void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcomes) {

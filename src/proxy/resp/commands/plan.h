@@ -87,6 +87,7 @@ struct Plan {
   std::vector<Operation> steps;
   std::vector<Part> parts;
   bool is_exec = false;    // The parts are the elements of an array.
+  bool says_why = false;   // A failed guard is an error that names it, and not nil.
   size_t check_count = 0;  // The first steps of an EXEC, which have no part in its reply.
   std::shared_ptr<WatchList> watches;  // Of a WATCH, or of an EXEC after one.
   uint64_t watch_round = 0;            // Of a WATCH.
@@ -117,6 +118,7 @@ struct Plan {
     steps.clear();
     parts.clear();
     is_exec = false;
+    says_why = false;
     check_count = 0;
     watches.reset();
     literals.clear();
@@ -129,6 +131,8 @@ struct Plan {
 
 void WriteFailure(Writer reply, Status status);
 void WriteExecFailure(Writer reply, Status status);
+// `step` is the check that failed.
+void WriteFailedGuard(Writer reply, const Plan& plan, size_t step);
 void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcomes);
 void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outcomes);
 void WriteRows(Writer reply, std::span<const Row> rows);

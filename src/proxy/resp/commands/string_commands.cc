@@ -42,6 +42,23 @@ void DecrBy(const Call& call) {
   if (amount) PlanIncrement(call, -*amount);
 }
 
+void AddBy(const Call& call) {
+  const Words words = call.words;
+  const bool has_floor = words.size() == 5 && Is(words[3], "min");
+  if (words.size() > 3 && !has_floor) return FailOption(call, words[3]);
+  const std::optional<int64_t> amount = IntegerAt(call, 2);
+  if (!amount || (has_floor && !IntegerAt(call, 4))) return;
+  Plan& plan = call.request.plan;
+  plan.steps.push_back({.kind = Kind::kAdd, .key = words[1], .amount = *amount});
+  if (has_floor) {
+    plan.steps.push_back({.kind = Kind::kCheck,
+                          .key = words[1],
+                          .condition = Operation::Condition::kAtLeast,
+                          .expected = words[4]});
+  }
+  plan.parts.push_back({Shape::kOk, plan.steps.size()});
+}
+
 void IncrByFloat(const Call& call) {
   call.PlanStep({Kind::kIncrementFloat, call.words[1], call.words[2]}, Shape::kNewValue);
 }

@@ -1,5 +1,6 @@
 // MULTI and EXEC, and the guards of a transaction.
 
+#include "common/base/numbers.h"
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
 #include "proxy/resp/commands/permissions.h"
@@ -9,25 +10,41 @@ namespace {
 
 using Kind = Operation::Kind;
 
-bool ParseConditions(Words rest, std::vector<Operation>& checks) {
+struct ExecOptions {
+  std::vector<Operation> checks;
+  bool says_why = false;
+};
+
+Operation::Condition ExecConditionNamed(std::string_view word) {
+  if (Is(word, "ifge")) return Operation::Condition::kAtLeast;
+  return Is(word, "ifle") ? Operation::Condition::kAtMost : ConditionNamed(word);
+}
+
+std::optional<ExecOptions> ParseOptions(Words rest) {
+  ExecOptions options;
   while (!rest.empty()) {
-    const Operation::Condition condition = ConditionNamed(rest[0]);
-    const size_t count = Compares(condition) ? 3 : 2;
-    if (condition == Operation::Condition::kAlways || rest.size() < count) return false;
-    checks.push_back({.kind = Kind::kCheck,
-                      .key = rest[1],
-                      .condition = condition,
-                      .expected = count == 3 ? rest[2] : ""});
+    if (Is(rest[0], "why")) {
+      options.says_why = true;
+      rest = rest.subspan(1);
+      continue;
+    }
+    const Operation::Condition condition = ExecConditionNamed(rest[0]);
+    const size_t count = wire::Compares(condition) ? 3 : 2;
+    if (condition == Operation::Condition::kAlways || rest.size() < count) return std::nullopt;
+    if (wire::ComparesIntegers(condition) && !ParseInteger(rest[2])) return std::nullopt;
+    options.checks.push_back({.kind = Kind::kCheck,
+                              .key = rest[1],
+                              .condition = condition,
+                              .expected = count == 3 ? rest[2] : ""});
     rest = rest.subspan(count);
   }
-  return true;
+  return options;
 }
 
 TransactionPrint PrintOf(const Transaction& transaction, std::optional<Words> conditions) {
-  std::vector<Operation> checks;
-  const bool are_known = conditions && ParseConditions(*conditions, checks);
+  const std::optional<ExecOptions> options = conditions ? ParseOptions(*conditions) : std::nullopt;
   return {transaction.plan.steps, transaction.outline,
-          are_known ? std::optional<std::span<const Operation>>(checks) : std::nullopt};
+          options ? std::optional<std::span<const Operation>>(options->checks) : std::nullopt};
 }
 
 }  // namespace
@@ -62,16 +79,19 @@ void Exec(const Call& call) {
   if (transaction->doomed) {
     return call.Fail("EXECABORT Transaction discarded because of previous errors.");
   }
-  std::vector<Operation> checks;
-  if (!ParseConditions(call.words.subspan(1), checks)) {
+  const std::optional<ExecOptions> options = ParseOptions(call.words.subspan(1));
+  if (!options) {
     if (watches && !watches->exec_ended()) watches->OnExecEnded(Status::Code::kInvalid);
     return call.Fail("EXECABORT Transaction discarded because of: invalid check condition syntax");
   }
   if (watches && watches->doomed()) return call.Fail(WatchList::kDoomed);
+  std::vector<Operation> checks;
   if (watches) watches->AddChecks(checks);
+  checks.insert(checks.end(), options->checks.begin(), options->checks.end());
 
   Plan& plan = transaction->plan;
   plan.is_exec = true;
+  plan.says_why = options->says_why;
   plan.check_count = checks.size();
   plan.steps.insert(plan.steps.begin(), checks.begin(), checks.end());
   plan.watches = std::move(watches);

@@ -674,6 +674,11 @@ void Pipeline::OnOutcomes(PendingReply& pending_reply, Status status,
     pending_reply.value_count = 0;
     NoteValueSize(outcomes[0].old_size);
   }
+  if (status.code == Status::Code::kCheckFailed) {
+    return OnAnswer(pending_reply, {}, [&](Writer reply) {
+      WriteFailedGuard(reply, pending_reply.request->plan, outcomes.size() - 1);
+    });
+  }
   OnAnswer(pending_reply, status, [&](Writer reply) {
     pending_reply.usual = UsualReply(pending_reply, outcomes.front());
     if (pending_reply.usual != Usual::kNone) return;
