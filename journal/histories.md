@@ -59,8 +59,8 @@ We built only the first of each group. The others were judged by reading.
 Both cases are in [the note on cut-off nodes](bugs/cut-off-nodes-serve-after-a-recovery.md): nodes that are declared lost and still run together, and an etcd that goes back to before the recovery.
 In the second, retired nodes and a new compute node can serve until a survivor reaches that etcd. A running survivor tries twice a second.
 
-That is an open bug if the survivors are cut off from etcd but answer, as they refuse that compute node's calls and so tell it enough. The commit "Plan nothing while a memory node knows a recovery that etcd lacks" had a refused planner plan nothing.
-It did stop, but the old value was served all the same (1 of 1 runs), as take-overs need no planner. So we took that out. A fix would have to isolate the refused node. `tests/test_open_recover.py` shows the bug.
+That was a bug if the survivors are cut off from etcd but answer, as they refuse that compute node's calls and so tell it enough. The commit "Plan nothing while a memory node knows a recovery that etcd lacks" had a refused planner plan nothing.
+It did stop, but the old value was served all the same (1 of 1 runs), as take-overs need no planner. So we took that out. [The fix](hearing-the-memory-nodes.md) isolates the refused node.
 
 The step that mends the second case has a price, which a reviewer (a model) showed in 1 of 1 runs. Folders that had a recovery beside another etcd bring it to the cluster's own, and all its nodes stop as retired. No data is changed.
 That looks just like a restored etcd. The manual and the refusal give the way back. Giving such folders a new cluster id would prevent it for those who follow the manual, and was not built.

@@ -74,8 +74,8 @@ I expected every cluster of 0.1 or 0.2 to need the command at its first start. O
 
 ## What is left
 
-If etcd's own folder and two disks go back to one moment, and no compute node outlives that, the range opens without the later writes. If all disks went back, every byte is as after a power cut.
-A memory node outside the range that kept its disk does see that etcd went back, but nothing passes its word on.
+If etcd's own folder and two disks go back to one moment, and no node that saw the later state answers, the range opens without the later writes. Every byte is then as after a power cut.
+A memory node outside the range that kept its disk does see that etcd went back, and [now passes that on](hearing-the-memory-nodes.md).
 
 A compute node that has seen a disk go back, and then misses all marks of one of that node's later runs, may count its copies as lost once more.
 

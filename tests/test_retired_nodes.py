@@ -7,11 +7,14 @@ import pytest
 
 from admin import call_etcd, everything
 from closures import trust_disks
+from conftest import managed_cluster
 from interrupted_recovery import (FIRST_SET, SECOND_SET, expect_retired, give_up,
                                   lose_the_first_set, start_empty)
+from network import Network
 from released_folders import post, unpack
 from test_etcd import replace_etcd
-from test_recovery import ROWS, start_with_a_spare
+from test_promises import in_own_process
+from test_recovery import ROWS, read, restart_once_it_has_ended, start_with_a_spare
 from test_rival_histories import init_from, reopen
 from test_upgrade import RELEASED, start
 from waiting import wait_until
@@ -84,6 +87,29 @@ def test_an_etcd_from_before_the_recovery_keeps_them_only_until_a_survivor_start
     cluster.start("compute-0")
     trust_disks(cluster)
     assert cluster.patient().get("z") == b"new"
+
+
+def with_survivors_that_lack_etcd(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        lose_the_first_set(cluster)
+        back_up_etcd(cluster, folder / "backup")
+        reopen(cluster)
+        cluster.patient().set("z", "new")
+        cluster.kill("compute-0", signal.SIGTERM)
+        network.cut(map(cluster.node, SECOND_SET), cluster.nodes("etcd"))
+        replace_etcd(cluster, folder / "backup")
+        for name in ("etcd-0", *FIRST_SET, "compute-1"):
+            cluster.start(name)
+        wait_until(lambda: cluster.metrics("compute-1")["weir_planner_looks_total"] >= 10)
+        assert read(cluster.redis(1)) is None, "the retired nodes answered"
+        network.heal()
+        restart_once_it_has_ended(cluster, "compute-1")
+        assert cluster.patient(1).get("z") == b"new"
+
+
+def test_retired_nodes_are_not_served_from_a_restored_etcd_while_a_survivor_answers(tmp_path):
+    in_own_process(with_survivors_that_lack_etcd, tmp_path)
 
 
 def test_their_keys_can_be_dumped_beside_an_etcd_of_their_own(new_cluster):

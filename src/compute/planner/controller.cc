@@ -63,10 +63,12 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
           access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); },
           [this](const std::string& node, const Beginning& process, uint64_t durable_end) {
             directory_.seen_marks().NoteMark(node, process, durable_end);
-          }) {
+          }),
+      hearing_(access, mirror_, directory.isolation()) {
   directory_.isolation().HearEtcd(membership_.renewal_began());
   mirror_.Start();
   thread_.loop().Post([this] { CheckEtcd(); });
+  hearing_.Await();
 }
 
 Controller::~Controller() { thread_.Stop(); }

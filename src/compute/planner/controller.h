@@ -4,6 +4,7 @@
 #include "common/io/loop/loop_thread.h"
 #include "common/io/loop/thread_pool.h"
 #include "compute/planner/feed_keeper.h"
+#include "compute/planner/hearing.h"
 #include "compute/planner/planner.h"
 #include "compute/planner/reach.h"
 #include "control/etcd/mirror.h"
@@ -20,7 +21,7 @@ namespace weir::control {
 class Controller {
  public:
   // The membership and the directory must outlive it. It picks the planner's seed itself. It tells
-  // `set_draining`, on any thread, whether this node is draining.
+  // `set_draining`, on any thread, whether this node is draining. It blocks for the Hearing.
   Controller(std::string node_name, const Access& access, Planner::Options options,
              Membership& membership, Directory& directory, std::function<void(bool)> set_draining);
   ~Controller();
@@ -79,6 +80,7 @@ class Controller {
   Etcd etcd_;  // On the writer's thread, which is given one task at a time.
   io::ThreadPool writer_{"etcd-writer", 1};
   Mirror mirror_;
+  Hearing hearing_;
 };
 
 }  // namespace weir::control

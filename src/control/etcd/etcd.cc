@@ -266,8 +266,12 @@ absl::StatusOr<Etcd::Listing> Etcd::Range(const json& request) {
   return listing;
 }
 
+absl::StatusOr<Etcd::Listing> Etcd::Read(const std::string& key) {
+  return Range({{"key", ToBase64(key)}});
+}
+
 absl::StatusOr<Etcd::Entry> Etcd::Get(const std::string& key) {
-  auto listing = Range({{"key", ToBase64(key)}});
+  auto listing = Read(key);
   WEIR_TRY(listing.status());
   return listing->entries.empty() ? Entry{.key = key} : std::move(listing->entries.front());
 }

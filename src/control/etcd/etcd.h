@@ -70,6 +70,8 @@ class Etcd {
   ~Etcd();
 
   absl::StatusOr<Entry> Get(const std::string& key);
+  // The same with etcd's revision, and with no entry if the key does not exist.
+  absl::StatusOr<Listing> Read(const std::string& key);
   // The prefix must not be empty or end in 0xff. It reads in pages, all at one revision.
   absl::StatusOr<Listing> List(const std::string& prefix);
   absl::StatusOr<int64_t> Count(const std::string& prefix);

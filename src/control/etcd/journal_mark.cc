@@ -111,4 +111,11 @@ absl::StatusOr<JournalMark> JournalMark::Parse(const std::string& key,
       key));
 }
 
+std::optional<uint64_t> JournalMark::DurableEndIn(const std::optional<std::string>& value,
+                                                  const std::string& cluster_id) {
+  const absl::StatusOr<JournalMark> mark = Parse("", value.value_or(""));
+  if (!mark.ok() || mark->cluster_id != cluster_id) return std::nullopt;
+  return mark->durable_end;
+}
+
 }  // namespace weir::control

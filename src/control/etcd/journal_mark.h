@@ -49,6 +49,9 @@ struct JournalMark {
   std::string ToJson() const;
   // `key` is for the error's message.
   static absl::StatusOr<JournalMark> Parse(const std::string& key, const std::string& json);
+  // Nothing unless the value is a mark of that cluster.
+  static std::optional<uint64_t> DurableEndIn(const std::optional<std::string>& value,
+                                              const std::string& cluster_id);
 };
 
 }  // namespace weir::control

@@ -44,6 +44,16 @@ std::set<std::string> Mirror::MemberNames() {
   return names;
 }
 
+std::optional<std::vector<Member>> Mirror::MemoryNodes() {
+  const std::lock_guard lock(mutex_);
+  if (!state_.record) return std::nullopt;
+  std::vector<Member> nodes;
+  for (const auto& [name, member] : state_.members) {
+    if (member.role == Role::kMemory && !member.lost) nodes.push_back(member);
+  }
+  return nodes;
+}
+
 std::vector<RunningNode> Mirror::Roster() {
   const std::lock_guard lock(mutex_);
   std::vector<RunningNode> nodes;

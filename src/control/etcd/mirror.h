@@ -34,6 +34,8 @@ class Mirror {
   std::shared_ptr<const ClusterState> state();
   std::string planner();
   std::set<std::string> MemberNames();
+  // Those that are not declared lost. Nothing until etcd has first answered.
+  std::optional<std::vector<Member>> MemoryNodes();
   std::vector<RunningNode> Roster();
 
   // Says that etcd had reached this revision a while ago. If the copy has not, and has stood still

@@ -79,6 +79,7 @@ ClusterRecord ParseRecord(const json& value) {
                        .ack_disk = value.at("ack") == AckName(true),
                        .formed = value.at("state") != "forming",
                        .level = value.value("level", kFirstLevel)};
+  record.setbacks = value.value("setbacks", uint64_t{0});
   if (value.contains("first_range")) record.first_range = ParseDescriptor(value["first_range"]);
   for (const json& recovery : value.value("lineage", json::array()))
     record.lineage.recoveries.insert(ParseRecovery(recovery));
@@ -184,6 +185,7 @@ std::string ToValue(const ClusterRecord& record) {
                 {"state", record.formed ? "formed" : "forming"},
                 {"level", record.level}};
   if (record.first_range) value["first_range"] = ToJson(*record.first_range);
+  if (record.setbacks != 0) value["setbacks"] = record.setbacks;
   const Lineage& lineage = record.lineage;
   for (const RecoveryId& one : lineage.recoveries) value["lineage"].push_back(ToJson(one));
   if (lineage.named != RecoveryId()) {

@@ -55,6 +55,7 @@ struct ClusterRecord {
   bool formed = false;
   uint32_t level = kFirstLevel;
   Lineage lineage;
+  uint64_t setbacks = 0;  // See Testimony.
 
   // With the level that it needs. It must not be a rival.
   void Extend(const Lineage& other) {

@@ -69,6 +69,16 @@ absl::StatusOr<ClusterRecord> ChangeRecord(
   }
 }
 
+absl::StatusOr<uint64_t> CountSetbacks(Etcd& etcd, uint64_t known, uint64_t found) {
+  const auto record = ChangeRecord(etcd, [&](std::optional<ClusterRecord>& stored) {
+    if (!stored || stored->id.empty()) return absl::UnavailableError("etcd holds no cluster");
+    stored->setbacks = std::max(found, stored->setbacks < known ? known + 1 : stored->setbacks);
+    return absl::OkStatus();
+  });
+  WEIR_TRY(record.status());
+  return record->setbacks;
+}
+
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete) {
   std::vector<Etcd::Entry> changes;

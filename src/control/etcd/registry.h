@@ -26,6 +26,10 @@ absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd);
 absl::StatusOr<ClusterRecord> ChangeRecord(
     Etcd& etcd, absl::FunctionRef<absl::Status(std::optional<ClusterRecord>&)> change);
 
+// Returns the record's count of setbacks, which it first raises to `found`. A count below `known`,
+// which it had earlier, shows one more.
+absl::StatusOr<uint64_t> CountSetbacks(Etcd& etcd, uint64_t known, uint64_t found);
+
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete = {});
 

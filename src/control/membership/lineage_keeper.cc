@@ -73,6 +73,12 @@ absl::Status LineageKeeper::SaveBy(Save save) {
   return SaveIfDue().status();
 }
 
+void LineageKeeper::TellSetbacksTo(std::function<void(uint64_t)> heed) {
+  const std::lock_guard lock(saving_);
+  heed_ = std::move(heed);
+  if (heed_) heed_(setbacks_);
+}
+
 void LineageKeeper::Run() {
   RecoveryId reported;
   for (bool changed = true; !stop_.WaitFor(std::exchange(changed, false) ? 0s : kRetryPause);) {
@@ -113,6 +119,9 @@ absl::Status LineageKeeper::Reconcile() {
   WEIR_TRY(verdict);
   if (!record.ok()) return absl::UnavailableError(record.status().message());
   known_->Learn(record->lineage);
+  const std::lock_guard lock(saving_);
+  setbacks_ = record->setbacks;
+  if (heed_) heed_(setbacks_);
   return absl::OkStatus();
 }
 

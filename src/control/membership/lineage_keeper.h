@@ -26,6 +26,9 @@ class LineageKeeper {
   void Stop() { stop_.Open(); }
   // Has the lineage saved now, and whenever it has grown. A later save that fails is tried again.
   absl::Status SaveBy(Save save);
+  // Passes on the record's count of setbacks, now and at each look at it. It may block. No call of
+  // an earlier one outlasts this.
+  void TellSetbacksTo(std::function<void(uint64_t)> heed);
 
  private:
   void Run();
@@ -42,6 +45,8 @@ class LineageKeeper {
   std::mutex saving_;
   Save save_;
   Lineage saved_;
+  std::function<void(uint64_t)> heed_;
+  uint64_t setbacks_ = 0;
 
   Latch stop_;
   Latch stopped_;

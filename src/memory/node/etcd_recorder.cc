@@ -32,6 +32,10 @@ auto Patiently(Duration patience, const auto& call) {
   return result;
 }
 
+control::Etcd::Entry EntryIn(const control::Etcd::Listing& listing, const std::string& key) {
+  return listing.entries.empty() ? control::Etcd::Entry{key} : listing.entries.front();
+}
+
 }  // namespace
 
 EtcdRecorder::EtcdRecorder(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
@@ -42,10 +46,11 @@ EtcdRecorder::EtcdRecorder(const control::EtcdEndpoints& etcd_endpoints, std::st
       mark_{.cluster_id = std::move(cluster_id), .start = start} {}
 
 absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint64_t last_run) {
-  absl::StatusOr<control::Etcd::Entry> entry =
-      Patiently(patience_, [&] { return etcd_.Get(key_); });
-  WEIR_TRY(entry.status());
-  found_ = *std::move(entry);
+  const absl::StatusOr<control::Etcd::Listing> listing =
+      Patiently(patience_, [&] { return etcd_.Read(key_); });
+  WEIR_TRY(listing.status());
+  found_ = EntryIn(*listing, key_);
+  found_at_revision_ = listing->revision;
   if (found_.value) {
     absl::StatusOr<control::JournalMark> found = control::JournalMark::Parse(key_, *found_.value);
     WEIR_TRY(found.status());
@@ -61,11 +66,23 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
   WEIR_TRY(is_restored.status());
   const bool is_missing = *is_restored || !mark_.Names(pair_id);
   std::set<RangeId> outdated = mark_.MoveTo(pair_id);
+  if (control::JournalMark::DurableEndIn(found_.value, mark_.cluster_id))
+    found_end_ = mark_.durable_end;
   // The new lead must not vouch for them either.
   for (auto& former : mark_.formers) former.doubt = *is_restored ? kDoubtOfNoDisk : former.doubt;
   missed_run_ = last_run < mark_.run;
   return Past{mark_.durable_end, latest_end, std::move(outdated),
               missed_run_,       is_missing, mark_.doubt};
+}
+
+absl::StatusOr<uint64_t> EtcdRecorder::CountSetbacks(const Testimony& folders) {
+  const uint64_t found =
+      folders.ShowsSetback(found_at_revision_, found_end_) ? folders.setbacks + 1 : 0;
+  const absl::StatusOr<uint64_t> count =
+      Patiently(patience_, [&] { return control::CountSetbacks(etcd_, folders.setbacks, found); });
+  WEIR_TRY(count.status());
+  confirmed_ = {*count, static_cast<uint64_t>(found_at_revision_), mark_.durable_end};
+  return count;
 }
 
 // A swap fails if the last stop's write landed late, or if this one was sent twice.
@@ -91,7 +108,8 @@ absl::StatusOr<uint64_t> EtcdRecorder::TakeToken(std::function<absl::Status(uint
 
 void EtcdRecorder::Start(std::function<uint64_t()> journal_durable_end,
                          std::function<std::vector<RangeId>()> held_ranges,
-                         std::function<void(uint64_t)> note_mark) {
+                         std::function<void(uint64_t, uint64_t)> note_mark, Heed heed) {
+  heed_ = std::move(heed);
   note_mark_ = std::move(note_mark);
   held_ranges_ = std::move(held_ranges);
   journal_durable_end_ = std::move(journal_durable_end);
@@ -208,7 +226,10 @@ absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   if (save_due_) SaveRun().IgnoreError();
   WEIR_TRY(FitRaftLead(/*revision=*/0).status());
   WEIR_TRY(WriteMark(token));
-  note_mark_(marked_end_);
+  std::unique_lock lock(etcd_mutex_);
+  const Testimony confirmed = confirmed_;
+  lock.unlock();
+  note_mark_(confirmed.marked_end, confirmed.revision);
   return absl::OkStatus();
 }
 
@@ -229,23 +250,42 @@ absl::Status EtcdRecorder::SwapMark(uint64_t token) {
   if ((end_moved_ || asked_count_ > 0) && !held.empty() && run_saved_) mark_.run = run_;
   mark_.token = token;
   for (const RangeId range : held) mark_.Outdate(range);
-  const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
-  WEIR_TRY(entry.status());
+  const absl::StatusOr<control::Etcd::Listing> listing = etcd_.Read(key_);
+  WEIR_TRY(listing.status());
+  const control::Etcd::Entry entry = EntryIn(*listing, key_);
   const absl::StatusOr<control::JournalMark> stored =
-      control::JournalMark::Parse(key_, entry->value.value_or(""));
+      control::JournalMark::Parse(key_, entry.value.value_or(""));
   if (stored.ok() && stored->cluster_id == mark_.cluster_id && stored->start > mark_.start) {
     return absl::AlreadyExistsError("a later process has this node's name");
   }
-  if (entry->value != mark_.ToJson()) {
-    const absl::StatusOr<bool> swapped = Replace(*entry, mark_);
+  WEIR_TRY(NoticeSetback(listing->revision, entry));
+  if (entry.value != mark_.ToJson()) {
+    const absl::StatusOr<bool> swapped = Replace(entry, mark_);
     WEIR_TRY(swapped.status());
     if (!*swapped) return absl::AbortedError(key_ + " in etcd has changed meanwhile");
   }
-  marked_end_ = durable_end;
+  confirmed_.revision = listing->revision;
+  confirmed_.marked_end = marked_end_ = durable_end;
   const std::lock_guard lock(outdated_mutex_);
   // The latest former folders have the fewest.
   outdated_ = mark_.formers.empty() ? std::nullopt : std::optional(mark_.formers.front().outdated);
   run_marked_ = mark_.run == run_;
+  return absl::OkStatus();
+}
+
+// Before a new mark hides it.
+absl::Status EtcdRecorder::NoticeSetback(int64_t revision, const control::Etcd::Entry& mark) {
+  if (!heed_) return absl::OkStatus();
+  uint64_t count = 0;
+  if (confirmed_.ShowsSetback(revision,
+                              control::JournalMark::DurableEndIn(mark.value, mark_.cluster_id))) {
+    const absl::StatusOr<uint64_t> counted =
+        control::CountSetbacks(etcd_, /*known=*/0, confirmed_.setbacks + 1);
+    WEIR_TRY(counted.status());
+    count = *counted;
+    confirmed_.revision = 0;
+  }
+  std::tie(confirmed_.setbacks, mark_.doubt) = heed_(count);
   return absl::OkStatus();
 }
 

@@ -12,6 +12,7 @@
 #include "control/etcd/etcd.h"
 #include "control/etcd/journal_mark.h"
 #include "protocol/topology/directory.h"
+#include "protocol/topology/testimony.h"
 
 namespace weir::node {
 
@@ -33,6 +34,9 @@ namespace weir::node {
 // falls. But etcd's own restore keeps the revision and begins a new log. So the mark holds that
 // lead, and a start that finds less takes the mark for missing.
 //
+// A node that finds less in etcd than it has seen there counts a setback, which makes all nodes
+// distrust the marks by which they started. See Testimony.
+//
 // Every write of the mark is a compare-and-swap, and every start makes one. So a write that timed
 // out cannot land after the next start. Nor does a process overwrite the mark of a later one.
 class EtcdRecorder {
@@ -42,7 +46,7 @@ class EtcdRecorder {
                const std::string& node_name, uint64_t start, Duration patience = 5s);
   ~EtcdRecorder() { Stop(/*token=*/0); }
 
-  // These two block, and come before Start(), in this order.
+  // These three block, and come before Start(), in this order.
   struct Past {
     uint64_t durable_end = 0;    // These folders' journal had at least this much.
     uint64_t latest_end = 0;     // That of the folders that the node last ran on.
@@ -52,6 +56,8 @@ class EtcdRecorder {
     uint32_t doubt = 0;
   };
   absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
+  // Records a setback if the folders show one, and returns the count.
+  absl::StatusOr<uint64_t> CountSetbacks(const Testimony& folders);
   // Leaves the mark with those two and without a token. Returns the one that this call surely
   // removed, or 0. It first saves the run's number, so by now the folders must have a record of a
   // missed run. If there is no room for the number, the recorder tries again with each mark. It
@@ -60,10 +66,13 @@ class EtcdRecorder {
   absl::StatusOr<uint64_t> TakeToken(std::function<absl::Status(uint64_t run)> save_run,
                                      const Beginning& process = {}, uint32_t doubt = 0);
 
+  // Has the node heed that count of setbacks. Returns its own, and the number of its latest doubt.
+  using Heed = std::function<std::pair<uint64_t, uint32_t>(uint64_t setbacks)>;
   void Start(
       std::function<uint64_t()> journal_durable_end,
       std::function<std::vector<RangeId>()> held_ranges,
-      std::function<void(uint64_t durable_end)> note_mark = [](uint64_t) {});
+      std::function<void(uint64_t durable_end, uint64_t revision)> note_mark = [](auto...) {},
+      Heed heed = nullptr);
   // Leaves a last mark, with the token unless that is 0.
   void Stop(uint64_t token);
 
@@ -97,19 +106,23 @@ class EtcdRecorder {
   void FitSpacing();
   absl::Status WriteMark(uint64_t token);
   absl::Status SwapMark(uint64_t token);
+  absl::Status NoticeSetback(int64_t revision, const control::Etcd::Entry& mark);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const control::JournalMark& mark);
   void ReadAddresses();
 
-  std::mutex etcd_mutex_;  // After Start(). Also for `mark_` and `end_moved_`.
+  std::mutex etcd_mutex_;  // After Start(). Also for `mark_`, `end_moved_` and `confirmed_`.
   control::Etcd etcd_;
   const std::string key_;
   const Duration patience_;
   std::function<uint64_t()> journal_durable_end_;
   std::function<std::vector<RangeId>()> held_ranges_;
-  std::function<void(uint64_t)> note_mark_;
+  std::function<void(uint64_t, uint64_t)> note_mark_;
+  Heed heed_;
   std::function<absl::Status(uint64_t)> save_run_;
   control::Etcd::Entry found_;  // By ReadMark().
   uint64_t found_token_ = 0;
+  int64_t found_at_revision_ = 0;
+  std::optional<uint64_t> found_end_;  // Of these folders.
   bool missed_run_ = false;
   uint64_t run_ = 0;
   std::atomic<bool> run_saved_ = false;
@@ -118,6 +131,7 @@ class EtcdRecorder {
   bool end_moved_ = false;
   control::JournalMark mark_;
   // What etcd has taken.
+  Testimony confirmed_;
   std::atomic<uint64_t> marked_end_ = 0;
   std::atomic<bool> run_marked_ = false;
   std::mutex outdated_mutex_;

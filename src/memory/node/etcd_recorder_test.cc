@@ -255,7 +255,8 @@ TEST_F(EtcdRecorderTest, TheDiskNotesOnlyAMarkThatEtcdHasConfirmed) {
     uint64_t noted = 0;
     Start();
     proxy_.Set(writes);
-    recorder_->Start([end = start_] { return end; }, NoRanges, [&](uint64_t end) { noted = end; });
+    recorder_->Start([end = start_] { return end; }, NoRanges,
+                     [&](uint64_t end, uint64_t /*revision*/) { noted = end; });
     recorder_->Stop(/*token=*/0);
     EXPECT_EQ(noted, writes == Proxy::Writes::kPass ? start_ : 0);
   }

@@ -76,6 +76,7 @@ class MemoryNode final : public Node {
       ShortenJournal();
     }
     loops_.Stop();
+    if (membership_) membership_->lineage_keeper().TellSetbacksTo(nullptr);
     listener_.reset();
     lease_monitor_.reset();
     const absl::StatusOr<uint64_t> token = service_ ? CloseService() : 0;
@@ -171,6 +172,7 @@ class MemoryNode final : public Node {
         .journal_durable_end = past->durable_end,
         .mark_is_missing = past->is_missing,
         .marked_doubt = past->doubt,
+        .count_setbacks = std::bind_front(&EtcdRecorder::CountSetbacks, &*recorder_),
         .pair_id = folders_.pair_id(),
         .start = membership_->start(),
         .journal_offset_min = past->latest_end,
@@ -208,7 +210,13 @@ class MemoryNode final : public Node {
     folders_.RaiseLevel(membership_->level()).IgnoreError();
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); },
-                     [this](uint64_t end) { service_->NoteMark(end).IgnoreError(); });
+                     [this](auto... mark) { service_->NoteMark(mark...).IgnoreError(); },
+                     [this](uint64_t count) {
+                       const uint32_t doubt = service_->HeedSetbacks(count);
+                       return std::pair(service_->setbacks(), doubt);
+                     });
+    membership_->lineage_keeper().TellSetbacksTo(
+        [this](uint64_t count) { service_->HeedSetbacks(count); });
     folder_watch_.emplace(folders_, *service_);
     lease_monitor_.emplace(
         lease_loop_, service_->replica_sets(),

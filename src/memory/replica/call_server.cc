@@ -6,6 +6,7 @@
 #include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
 #include "memory/replica/inventory.h"
+#include "memory/replica/restart/recovery.h"
 
 namespace weir::replica {
 namespace {
@@ -133,7 +134,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup, wire::RaiseLevel>();
-  Offer<wire::Purge, wire::CheckMarks, wire::TrustDisks>();
+  Offer<wire::Purge, wire::CheckMarks, wire::TrustDisks, wire::Testify>();
   OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison, wire::LeaveMark>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
@@ -195,6 +196,17 @@ void CallServer::Handle(ReplyTo to, const wire::TrustDisks& request) {
   }
   spdlog::warn("an operator vouches that this node runs on its latest disks");
   SaveAndReply(to, [this] { return node_.evidence_file.EndDoubt(); });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Testify& request) {
+  const auto reply = [this, to](const absl::Status& saved) {
+    saved.ok() ? server_.Reply(to, node_.evidence_file.record().testimony)
+               : server_.Fail(to, Code::kDamaged, std::string(saved.message()));
+  };
+  if (request.setbacks <= node_.evidence_file.record().testimony.setbacks) return reply({});
+  context_.offloader.Run(
+      node_.environment.flushers, [this, request] { return HeedSetbacks(node_, request.setbacks); },
+      reply);
 }
 
 void CallServer::SaveAndReply(ReplyTo to, absl::AnyInvocable<absl::Status()> save) {

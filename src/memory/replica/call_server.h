@@ -57,6 +57,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Purge& request);
   void Handle(rpc::ReplyTo to, const wire::CheckMarks& request);
   void Handle(rpc::ReplyTo to, const wire::TrustDisks& request);
+  void Handle(rpc::ReplyTo to, const wire::Testify& request);
   void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);

@@ -30,12 +30,20 @@ Counter discards("weir_replica_discards_total", "Replicas that gave up all they 
 // An owner names a boot id behind all that has committed. So a copy that has applied one from after
 // the node's doubt lacks nothing that an old disk could have cost it.
 Standing Replica::standing() const {
-  const uint32_t doubt = node_.evidence_file.doubt();
-  if (standing_ != Standing::kRestarted || doubt == 0) return standing_;
+  if (standing_ != Standing::kRestarted && standing_ != Standing::kVoter) return standing_;
+  const wire::DiskDoubt doubt = node_.evidence_file.doubt();
+  // A setback that has come to light since may have brought back the token of an old clean stop.
+  const bool vote_in_doubt = resumed_ && doubt.boot_id == node_.continuity.boot_id();
+  if (doubt.number == 0 || (standing_ == Standing::kVoter && !vote_in_doubt)) return standing_;
   const log::Identity* named =
       log::FindIdentity(contents_->state().identities.latest, node_.environment.name);
-  const bool is_vouched = named != nullptr && !wire::Continuity::Doubts(doubt, named->boot_id);
-  return is_vouched ? Standing::kRestarted : Standing::kUnvouched;
+  const bool is_vouched = named != nullptr && !doubt.Covers(named->boot_id);
+  return is_vouched ? standing_ : Standing::kUnvouched;
+}
+
+// So that a replay applies the record that vouches for it.
+void Replica::JournalApplied() {
+  if (contents_) Journal(EntryKind::kCommit, Encoded(contents_->state().history.end));
 }
 
 bool Replica::IsOutdated(const wire::Fence& fence) const {
@@ -211,6 +219,7 @@ void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
   recorder_.Restart(contents_->state());
   standing_ = standing;
+  resumed_ = false;
   forgotten_ = false;
   ++generation_;
   purge_progress_ = {};
@@ -326,10 +335,7 @@ void Replica::ReturnSegments() {
 void Replica::ClearForgetful() {
   if (standing_ == Standing::kVoter) return;
   standing_ = Standing::kRestarted;
-  // So that a replay applies the record that vouches for it.
-  if (node_.evidence_file.doubt() != 0) {
-    Journal(EntryKind::kCommit, Encoded(contents_->state().history.end));
-  }
+  if (node_.evidence_file.doubt().number != 0) JournalApplied();
   Journal(EntryKind::kRejoin, Encoded(contents_->applied(), promised_));
 }
 

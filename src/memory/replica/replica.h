@@ -87,6 +87,11 @@ class Replica {
   void SetHeldByAll(Position position) { held_by_all_ = position; }
   // The two steps of leaving quarantine. The first goes into the journal.
   void ClearForgetful();
+  void JournalApplied();
+  void Resume() {
+    EndQuarantine();
+    resumed_ = true;
+  }
   void EndQuarantine() { standing_ = wire::Standing::kVoter; }
 
   // Whether these hold a split that would make no copy of its upper keys.
@@ -277,6 +282,7 @@ class Replica {
   std::mutex mutex_;
 
   wire::Standing standing_ = wire::Standing::kEmpty;  // Never kUnvouched: see standing().
+  bool resumed_ = false;    // Its copy has voted since the start, on the token of a clean stop.
   bool forgotten_ = false;  // It is empty, and a fence or the journal has said so.
   Epoch promised_ = 0;
   std::optional<CarriedPromise> carried_;

@@ -70,7 +70,17 @@ class MemoryService final : public Service {
 
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
-  absl::Status NoteMark(uint64_t end) override { return node_.evidence_file.NoteMark(end); }
+  absl::Status NoteMark(uint64_t end, uint64_t revision) override {
+    return node_.evidence_file.NoteMark(end, revision);
+  }
+
+  // A node that cannot save the doubt must not go on voting without it.
+  uint32_t HeedSetbacks(uint64_t count) override {
+    if (const absl::Status saved = replica::HeedSetbacks(node_, count); !saved.ok()) Fail(saved);
+    return node_.evidence_file.record().doubt.number;
+  }
+
+  uint64_t setbacks() override { return node_.evidence_file.record().testimony.setbacks; }
 
   bool HasDiskTrouble() override { return !DiskTrouble(node_).empty(); }
 

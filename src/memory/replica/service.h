@@ -17,6 +17,7 @@
 #include "protocol/topology/replica_sets.h"
 #include "protocol/topology/route.h"
 #include "protocol/topology/seen_marks.h"
+#include "protocol/topology/testimony.h"
 
 namespace weir::replica {
 
@@ -66,6 +67,9 @@ struct Environment {
   uint64_t journal_durable_end = 0;
   bool mark_is_missing = false;  // Nothing is kept elsewhere of these disks.
   uint32_t marked_doubt = 0;     // What take_token() was last given for them.
+  // Open() gives it what the disks have seen of etcd, and gets the count of etcd's setbacks.
+  std::function<absl::StatusOr<uint64_t>(const Testimony&)> count_setbacks =
+      [](const Testimony& testimony) { return testimony.setbacks; };
   // Of these disks and this process, as its marks name them.
   uint64_t pair_id = 0;
   uint64_t start = 0;
@@ -144,7 +148,11 @@ class Service {
   virtual uint64_t journal_durable_end() = 0;
   // Saves that such a value is durably kept elsewhere, so that a start which is given less
   // distrusts its disks. Thread-safe. It blocks.
-  virtual absl::Status NoteMark(uint64_t journal_durable_end) = 0;
+  virtual absl::Status NoteMark(uint64_t journal_durable_end, uint64_t revision) = 0;
+  // Begins a doubt if that count is news, and returns the number of the node's latest doubt.
+  // Thread-safe. It blocks only for news.
+  virtual uint32_t HeedSetbacks(uint64_t count) = 0;
+  virtual uint64_t setbacks() = 0;
   virtual bool HasDiskTrouble() = 0;
 
   // Both are thread-safe. The first blocks, and does what Journal::CheckFiles() does. The

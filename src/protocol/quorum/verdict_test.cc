@@ -18,7 +18,7 @@ log::Identities IdentitiesOf(bool old) {
   return identities;
 }
 
-constexpr uint64_t kDoubtful = uint64_t{7} << wire::Continuity::kDoubtShift;  // A boot id.
+constexpr uint64_t kDoubtful = uint64_t{7} << wire::DiskDoubt::kShift;  // A boot id.
 
 const std::map<std::string, Copy, std::less<>> kCopies = {
     {"voter", {Standing::kVoter, false, {1, {1}}}},
@@ -28,9 +28,9 @@ const std::map<std::string, Copy, std::less<>> kCopies = {
     {"restarted", {Standing::kRestarted, false, {1, {2}}}},
     {"spared", {Standing::kRestarted, false, {2, {2}}}},  // Its node lost some other range.
     {"forgetful", {Standing::kForgetful, false, {2, {2}}}},
-    {"unvouched", {Standing::kUnvouched, false, {1, {kDoubtful}, {7}}}},
+    {"unvouched", {Standing::kUnvouched, false, {1, {kDoubtful}, {{7}}}}},
     // These hold nothing.
-    {"asleep-unvouched", {Standing::kEmpty, false, {1, {kDoubtful}, {7}}}},
+    {"asleep-unvouched", {Standing::kEmpty, false, {1, {kDoubtful}, {{7}}}}},
     {"asleep", {Standing::kEmpty, false, {1, {1}}}},
     {"asleep-resumed", {Standing::kEmpty, false, {1, {2, 1}}}},
     {"asleep-restarted", {Standing::kEmpty, false, {1, {2}}}},

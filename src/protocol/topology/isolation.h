@@ -44,11 +44,17 @@ class Isolation {
     nodes_until_ = times.empty() ? Instant::min() : times[times.size() / 2] + kPatience;
   }
 
-  bool HoldsAt(Instant now) const { return now > nodes_until_.load() && now > etcd_until_.load(); }
+  // It is also isolated while it has cause to distrust etcd: see control::Hearing.
+  void SetBarred(bool barred) { barred_ = barred; }
+
+  bool HoldsAt(Instant now) const {
+    return barred_ || (now > nodes_until_.load() && now > etcd_until_.load());
+  }
 
  private:
   std::atomic<Instant> etcd_until_ = Instant::max();
   std::atomic<Instant> nodes_until_ = Instant::min();
+  std::atomic<bool> barred_ = false;
   mutable std::mutex mutex_;
   std::optional<std::set<std::string>> listed_;
 };

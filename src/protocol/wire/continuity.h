@@ -6,17 +6,28 @@
 
 namespace weir::wire {
 
+// A memory node lacks the evidence that it runs on its latest disks. A log that has named the node
+// since then makes up for that.
+struct DiskDoubt {
+  static constexpr int kShift = 32;
+
+  uint32_t number = 0;  // The upper half of each later boot id. 0 if there is no doubt.
+  Fixed64 boot_id;      // Of the process that was running when it arose; 0 if a start found it.
+  WEIR_FIELDS(number, boot_id)
+
+  bool operator==(const DiskDoubt&) const = default;
+  // Whether the node may have gone back to an old disk since that boot id.
+  bool Covers(uint64_t named) const {
+    return number != 0 && named >> kShift != number && (boot_id == 0 || named != boot_id);
+  }
+};
+
 // How far back a memory node's memory reaches. Both kinds of number are random, and never 0.
 struct Continuity {
   static constexpr size_t kBootIdCountMax = 16;
-  static constexpr int kDoubtShift = 32;
 
   Fixed64 boot_id() const { return boot_ids.empty() ? Fixed64{} : boot_ids.front(); }
-  // Whether the node may have gone back to an old disk since that boot id, as nothing could show.
-  bool Doubts(uint64_t earlier_boot_id) const { return Doubts(doubt.value, earlier_boot_id); }
-  static bool Doubts(uint32_t doubt, uint64_t boot_id) {
-    return doubt != 0 && boot_id >> kDoubtShift != doubt;
-  }
+  bool Doubts(uint64_t earlier_boot_id) const { return doubt.value.Covers(earlier_boot_id); }
 
   // Drawn anew whenever the node notices that it may have lost something. So within one disk id it
   // has a record of all that it acknowledged, unless its disk was rolled back unnoticed.
@@ -24,9 +35,8 @@ struct Continuity {
   // One for each start, the present one first. The others ended in clean stops from which the node
   // is known to have resumed, so not even a rollback lies between them.
   std::vector<Fixed64> boot_ids;
-  // 0 unless a start has lacked the evidence that its disk is not an old one, and no operator has
-  // vouched for that since. It is the upper half of that start's boot id, and of each later one.
-  Since<14, uint32_t, IfUnknown::kOmit> doubt;
+  // It arises when a start lacks evidence, and at each setback of etcd. An operator can end it.
+  Since<14, DiskDoubt, IfUnknown::kOmit> doubt;
   WEIR_FIELDS(disk_id, boot_ids, doubt)
 };
 

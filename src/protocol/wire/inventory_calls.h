@@ -46,6 +46,7 @@ enum class ReplicaCall : uint8_t {
   kSummon = 31,
   kAcceptClock = 60,
   kTrustDisks = 50,
+  kTestify = 51,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than

@@ -2,6 +2,7 @@
 
 // The calls by which disks that go back in time are noticed.
 
+#include "protocol/topology/testimony.h"
 #include "protocol/wire/replica_calls.h"
 
 namespace weir::wire {
@@ -33,6 +34,15 @@ struct TrustDisks {
 
   Fixed64 boot_id;  // A later one may run on other disks, and answers kRevoked.
   WEIR_FIELDS(boot_id)
+};
+
+// The node first heeds that count of setbacks, if it is news: see Continuity::doubt.
+struct Testify {
+  static constexpr ReplicaCall kType = ReplicaCall::kTestify;
+  using Reply = Testimony;
+
+  uint64_t setbacks = 0;
+  WEIR_FIELDS(setbacks)
 };
 
 // Asks a lane how far its node has seen the range's log commit. Zeros if it never served the range.

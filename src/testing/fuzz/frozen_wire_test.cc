@@ -58,7 +58,7 @@ Lines Messages() {
                      CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,
                      FetchRows>();
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
-  schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks>();
+  schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks, Testify>();
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});
   schema.Add(io::Bundle::Kind{});

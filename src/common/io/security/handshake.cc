@@ -91,6 +91,11 @@ bool IsVersionMismatch(const absl::Status& reason) {
   return reason.GetPayload(kVersionMismatch).has_value();
 }
 
+absl::Status ShutOutByPeer() {
+  return absl::UnavailableError(
+      "the node there has been through a recovery that this node took no part in");
+}
+
 enum class Handshake::Outcome : uint8_t {
   kNotOffered = 0,
   kAdmitted = 1,
@@ -126,8 +131,7 @@ absl::Status Handshake::Explain(Outcome outcome) {
           "the node's --users-file has that password only as #HASH, which needs TLS: turn TLS on, "
           "or list it as >PASSWORD");
     case Outcome::kShutOut:
-      return absl::UnavailableError(
-          "the node there has been through a recovery that this node took no part in");
+      return ShutOutByPeer();
     case Outcome::kNotOffered:
       break;
   }

@@ -16,6 +16,8 @@ namespace weir::io {
 
 // Whether a connection ended because its two sides have no wire version in common.
 bool IsVersionMismatch(const absl::Status& reason);
+// Why a connection ends if the node refuses the caller's claim.
+absl::Status ShutOutByPeer();
 
 struct VersionSpan {
   uint16_t lowest = kWireVersionMin;

@@ -7,6 +7,7 @@
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/base/format_version.h"
+#include "common/base/hash.h"
 #include "memory/replica/replica.h"
 #include "memory/replica/restart/parallel_replay.h"
 #include "memory/store/file_set.h"
@@ -265,28 +266,33 @@ uint64_t DrawNonZero(const Node& node) {
 }
 
 // Why the start cannot tell whether the disks are old ones; null if it can.
-const char* MissingEvidence(Node& node, const EvidenceFile::Record& evidence) {
+const char* MissingEvidence(Node& node, const EvidenceFile::Record& evidence, uint64_t setbacks) {
   const Environment& environment = node.environment;
   if (environment.mark_is_missing) return "etcd has no mark of these folders, or was restored";
-  if (environment.journal_durable_end < evidence.marked_end) {
+  if (environment.journal_durable_end < evidence.testimony.marked_end) {
     return "etcd's mark is older than one that it had confirmed, or node-evidence is damaged";
   }
-  if (environment.marked_doubt != 0 && environment.marked_doubt != evidence.doubt) {
+  if (environment.marked_doubt != 0 && environment.marked_doubt != evidence.doubt.number) {
     return "etcd's mark is from a start on another copy of these folders, which lacked evidence";
   }
+  if (setbacks > evidence.testimony.setbacks) return "etcd has gone back since this node last ran";
   const auto is_unchecked = [&](Replica* replica) {
     return replica->contents() != nullptr && node.receipts.IsUnchecked(replica->id());
   };
   return std::ranges::any_of(node.All(), is_unchecked) ? "a checkpoint has no receipt" : nullptr;
 }
 
-absl::Status BeginDoubt(Node& node, const char* cause) {
+uint32_t DoubtNumber(uint64_t random) {
+  return std::max<uint32_t>(static_cast<uint32_t>(random), 1);
+}
+
+absl::Status BeginDoubt(Node& node, const char* cause, uint64_t setbacks) {
   doubts.Add();
   spdlog::warn(
       "{}, so old disks would go unnoticed: each copy counts as lost until it has caught up",
       cause);
-  const auto doubt = std::max<uint32_t>(static_cast<uint32_t>(DrawNonZero(node)), 1);
-  return node.evidence_file.BeginDoubt(doubt, node.environment.journal_durable_end);
+  return node.evidence_file.BeginDoubt({DoubtNumber(DrawNonZero(node))},
+                                       {setbacks, 0, node.environment.journal_durable_end});
 }
 
 void Resume(Node& node, const CleanStop& stop) {
@@ -297,7 +303,7 @@ void Resume(Node& node, const CleanStop& stop) {
   for (const RangeId range : stop.voters) {
     Replica* replica = node.Find(range);
     if (replica == nullptr || replica->contents() == nullptr) continue;
-    if (replica->standing() != wire::Standing::kForgetful) replica->EndQuarantine();
+    if (replica->standing() != wire::Standing::kForgetful) replica->Resume();
   }
 }
 
@@ -311,6 +317,8 @@ absl::Status Recover(Node& node) {
   WEIR_TRY(stored.status());
   const absl::StatusOr<EvidenceFile::Record> evidence = node.evidence_file.Load();
   WEIR_TRY(evidence.status());
+  const absl::StatusOr<uint64_t> setbacks = environment.count_setbacks(evidence->testimony);
+  WEIR_TRY(setbacks.status());
   const bool has_disk_id = stored->disk_id != 0;
   node.continuity = {has_disk_id ? stored->disk_id.value : DrawNonZero(node), {DrawNonZero(node)}};
 
@@ -326,20 +334,21 @@ absl::Status Recover(Node& node) {
   // Under a new disk id, no range takes the node for a member that has yet to get its copy.
   const size_t mark_count_max = node.options.archived_mark_count_max;
   const bool forgets_marks = node.mark_archive.entries().size() > mark_count_max;
-  const char* missing_evidence = MissingEvidence(node, *evidence);
+  const char* missing_evidence = MissingEvidence(node, *evidence, *setbacks);
   // Disks that never held anything need nobody's word, as they can do without their disk id.
   const bool is_blank = node.receipts.disk_id() == 0 && node.All().empty();
   if (found.any() || forgets_marks || (missing_evidence != nullptr && is_blank)) {
     node.continuity.disk_id = DrawNonZero(node);
   }
   // Both before the signs go away.
-  if (missing_evidence != nullptr && !is_blank) WEIR_TRY(BeginDoubt(node, missing_evidence));
+  if (missing_evidence != nullptr && !is_blank)
+    WEIR_TRY(BeginDoubt(node, missing_evidence, *setbacks));
   WEIR_TRY(SaveDiskId(node, *stored, found));
-  const uint32_t doubt = node.evidence_file.doubt();
+  WEIR_TRY(node.evidence_file.HeedSetbacks(*setbacks, {}).status());
+  const uint32_t doubt = node.evidence_file.doubt().number;
   if (doubt != 0) {
     Fixed64& boot_id = node.continuity.boot_ids.front();
-    boot_id =
-        uint64_t{doubt} << wire::Continuity::kDoubtShift | static_cast<uint32_t>(boot_id.value);
+    boot_id = uint64_t{doubt} << wire::DiskDoubt::kShift | static_cast<uint32_t>(boot_id.value);
   }
   node.began = {environment.pair_id, environment.start, node.continuity.boot_id(),
                 node.journal->end()};
@@ -348,7 +357,7 @@ absl::Status Recover(Node& node) {
     WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
   const absl::StatusOr<uint64_t> token =
-      environment.take_token(node.began, doubt != 0 ? doubt : evidence->doubt);
+      environment.take_token(node.began, node.evidence_file.record().doubt.number);
   WEIR_TRY(token.status());
   if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
@@ -364,6 +373,22 @@ absl::Status Recover(Node& node) {
   if (*stop && *token != 0 && *token == (*stop)->token() && missing_evidence == nullptr &&
       (*stop)->continuity.disk_id == node.continuity.disk_id) {
     Resume(node, **stop);
+  }
+  return absl::OkStatus();
+}
+
+// This process may have started after the setback, and checked its disks against an old mark.
+absl::Status HeedSetbacks(Node& node, uint64_t count) {
+  const Fixed64 boot_id = node.continuity.boot_id();
+  const absl::StatusOr<bool> is_news =
+      node.evidence_file.HeedSetbacks(count, {DoubtNumber(Hash(BytesOf(count), boot_id)), boot_id});
+  if (!is_news.ok() || !*is_news) return is_news.status();
+  spdlog::warn(
+      "etcd has gone back, so old disks may have gone unnoticed: each copy that has not caught up "
+      "since this node started counts as lost until it has");
+  for (Replica* replica : node.All()) {
+    const std::lock_guard lock(*replica);
+    replica->JournalApplied();
   }
   return absl::OkStatus();
 }

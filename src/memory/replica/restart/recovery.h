@@ -9,6 +9,9 @@ namespace weir::replica {
 // The replicas are in quarantine, unless the node resumes from a clean stop at which they voted.
 absl::Status Recover(Node& node);
 
+// Begins a doubt if that count of etcd's setbacks is news. Thread-safe. It blocks.
+absl::Status HeedSetbacks(Node& node, uint64_t count);
+
 // After the loops have stopped. Returns what to save once the journal is durable, but for its end.
 CleanStop PrepareToStop(Node& node);
 

@@ -463,6 +463,26 @@ TEST_F(RecoveryTest, CatchingUpVouchesForOneCopyUntilEvidenceIsMissingAgain) {
   EXPECT_EQ(BootId(std::move(machine)).standing(kQuiet), Standing::kUnvouched);
 }
 
+TEST_F(RecoveryTest, ASetbackOfEtcdCountsAgainstTheCopiesThatNoOwnerHasNamedSinceTheStart) {
+  BootId first;
+  first.Populate();
+  first.EnrolAndRejoin(kBusy);
+  BootId second(first.StopCleanly());
+  second.EnrolAndRejoin(kQuiet);
+  ASSERT_EQ(second.standing(kBusy), Standing::kVoter);
+  ASSERT_TRUE(HeedSetbacks(second.node, 1).ok());
+  EXPECT_EQ(second.standing(kQuiet), Standing::kVoter);
+  EXPECT_EQ(second.standing(kBusy), Standing::kUnvouched);
+  BootId third(second.Crash());
+  EXPECT_EQ(third.standing(kQuiet), Standing::kRestarted);
+  EXPECT_EQ(third.standing(kBusy), Standing::kUnvouched);
+  ASSERT_TRUE(third.node.evidence_file.EndDoubt().ok());
+  ASSERT_TRUE(HeedSetbacks(third.node, 1).ok());
+  EXPECT_EQ(third.standing(kBusy), Standing::kRestarted);
+  ASSERT_TRUE(HeedSetbacks(third.node, 2).ok());
+  EXPECT_EQ(third.standing(kQuiet), Standing::kUnvouched);
+}
+
 TEST_F(RecoveryTest, AnOperatorsWordLiftsNoLossThatWasNoticed) {
   BootId first;
   first.Populate();

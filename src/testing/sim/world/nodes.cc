@@ -271,7 +271,7 @@ absl::StatusOr<uint64_t> MemoryNode::TakeToken() {
 
 void MemoryNode::LeaveRegularMark() {
   mark_.journal_durable_end = service_->journal_durable_end();
-  service_->NoteMark(mark_.journal_durable_end).IgnoreError();
+  service_->NoteMark(mark_.journal_durable_end, /*revision=*/0).IgnoreError();
 }
 
 void MemoryNode::LeaveMark(absl::AnyInvocable<void(bool)> done) {
