@@ -32,6 +32,8 @@ Only the first two were built.
 | Memory nodes remember each other's marks | Each would read all marks every 2 s. It also gives a sure loss, whose only way out gives data up. |
 | Only the nodes that started after the setback begin a doubt | Nobody knows the revision at which the two pasts parted. An idle node's last mark may be days older. |
 
+My first version put a running node's doubt into its mark too. A power cut before the next mark then looked like an old copy of the folders, and closed the ranges. The count of setbacks tells those apart already.
+
 ## What it costs
 
 - A compute node's start takes 1 s longer beside a memory node that is frozen or still replaying its journal. It makes one more connection to each memory node, and closes it.

@@ -285,7 +285,7 @@ absl::Status EtcdRecorder::NoticeSetback(int64_t revision, const control::Etcd::
     count = *counted;
     confirmed_.revision = 0;
   }
-  std::tie(confirmed_.setbacks, mark_.doubt) = heed_(count);
+  confirmed_.setbacks = heed_(count);
   return absl::OkStatus();
 }
 

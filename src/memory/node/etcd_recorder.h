@@ -66,8 +66,8 @@ class EtcdRecorder {
   absl::StatusOr<uint64_t> TakeToken(std::function<absl::Status(uint64_t run)> save_run,
                                      const Beginning& process = {}, uint32_t doubt = 0);
 
-  // Has the node heed that count of setbacks. Returns its own, and the number of its latest doubt.
-  using Heed = std::function<std::pair<uint64_t, uint32_t>(uint64_t setbacks)>;
+  // Has the node heed that count of setbacks. Returns its own.
+  using Heed = std::function<uint64_t(uint64_t setbacks)>;
   void Start(
       std::function<uint64_t()> journal_durable_end,
       std::function<std::vector<RangeId>()> held_ranges,

@@ -211,10 +211,7 @@ class MemoryNode final : public Node {
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); },
                      [this](auto... mark) { service_->NoteMark(mark...).IgnoreError(); },
-                     [this](uint64_t count) {
-                       const uint32_t doubt = service_->HeedSetbacks(count);
-                       return std::pair(service_->setbacks(), doubt);
-                     });
+                     [this](uint64_t count) { return service_->HeedSetbacks(count); });
     membership_->lineage_keeper().TellSetbacksTo(
         [this](uint64_t count) { service_->HeedSetbacks(count); });
     folder_watch_.emplace(folders_, *service_);

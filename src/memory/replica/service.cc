@@ -75,12 +75,10 @@ class MemoryService final : public Service {
   }
 
   // A node that cannot save the doubt must not go on voting without it.
-  uint32_t HeedSetbacks(uint64_t count) override {
+  uint64_t HeedSetbacks(uint64_t count) override {
     if (const absl::Status saved = replica::HeedSetbacks(node_, count); !saved.ok()) Fail(saved);
-    return node_.evidence_file.record().doubt.number;
+    return node_.evidence_file.record().testimony.setbacks;
   }
-
-  uint64_t setbacks() override { return node_.evidence_file.record().testimony.setbacks; }
 
   bool HasDiskTrouble() override { return !DiskTrouble(node_).empty(); }
 

@@ -149,10 +149,9 @@ class Service {
   // Saves that such a value is durably kept elsewhere, so that a start which is given less
   // distrusts its disks. Thread-safe. It blocks.
   virtual absl::Status NoteMark(uint64_t journal_durable_end, uint64_t revision) = 0;
-  // Begins a doubt if that count is news, and returns the number of the node's latest doubt.
-  // Thread-safe. It blocks only for news.
-  virtual uint32_t HeedSetbacks(uint64_t count) = 0;
-  virtual uint64_t setbacks() = 0;
+  // Begins a doubt if that count is news, and returns the node's own count. Thread-safe. It blocks
+  // only for news.
+  virtual uint64_t HeedSetbacks(uint64_t count) = 0;
   virtual bool HasDiskTrouble() = 0;
 
   // Both are thread-safe. The first blocks, and does what Journal::CheckFiles() does. The

@@ -74,9 +74,9 @@ TEST(NodeFormats, ReadsTheGoldenArchiveAndTheDiskIdThatNamesIt) {
 
 TEST(NodeFormats, ReadsTheGoldenEvidence) {
   io::MemoryDisk disk;
-  Fill(disk, SmallFiles({{"node-evidence", "010209ac0207050000000000000001"}}));
+  Fill(disk, SmallFiles({{"node-evidence", "010209ac020705000000000000000103"}}));
   EXPECT_THAT(replica::EvidenceFile(disk).Load().value(),
-              testing::FieldsAre(1, testing::FieldsAre(2, 9, 300), wire::DiskDoubt{7, 5}, true));
+              testing::FieldsAre(1, testing::FieldsAre(2, 9, 300), wire::DiskDoubt{7, 5}, true, 3));
   const std::string mark = R"({"cluster":"c","doubt":7,"durable_end":300,"version":2})";
   EXPECT_EQ(control::JournalMark::Parse("key", mark).value().doubt, 7);
 }

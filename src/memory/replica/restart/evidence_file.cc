@@ -26,7 +26,7 @@ absl::StatusOr<EvidenceFile::Record> EvidenceFile::Load() {
 
 absl::Status EvidenceFile::BeginDoubt(wire::DiskDoubt doubt, const Testimony& testimony) {
   const std::lock_guard lock(mutex_);
-  return SaveLocked({.testimony = testimony, .doubt = doubt});
+  return SaveLocked({.testimony = testimony, .doubt = doubt, .marked_doubt = doubt.number});
 }
 
 // What the node has seen of etcd is accounted for by then, and must not show a further setback.
@@ -34,13 +34,17 @@ absl::StatusOr<bool> EvidenceFile::HeedSetbacks(uint64_t count, wire::DiskDoubt 
   if (count <= record().testimony.setbacks) return false;
   const std::lock_guard lock(mutex_);
   if (count <= record_.testimony.setbacks) return false;
-  WEIR_TRY(SaveLocked({.testimony = {count, 0, record_.testimony.marked_end}, .doubt = doubt}));
+  WEIR_TRY(SaveLocked({.testimony = {count, 0, record_.testimony.marked_end},
+                       .doubt = doubt,
+                       .marked_doubt = record_.marked_doubt}));
   return true;
 }
 
 absl::Status EvidenceFile::EndDoubt() {
   const std::lock_guard lock(mutex_);
-  return SaveLocked({.testimony = record_.testimony, .doubt = record_.doubt, .vouched = true});
+  Record record = record_;
+  record.vouched = true;
+  return SaveLocked(record);
 }
 
 absl::Status EvidenceFile::NoteMark(uint64_t marked_end, uint64_t revision) {

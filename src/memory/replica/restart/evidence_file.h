@@ -21,7 +21,10 @@ class EvidenceFile {
     Testimony testimony;
     wire::DiskDoubt doubt;  // The node's latest.
     bool vouched = false;   // An operator has ended that.
-    WEIR_FIELDS(version, testimony, doubt, vouched)
+    // The number of the latest doubt that a start began, which its marks name. One that a setback
+    // begins needs no mark, as earlier copies of the disks have a lower count.
+    uint32_t marked_doubt = 0;
+    WEIR_FIELDS(version, testimony, doubt, vouched, marked_doubt)
 
     wire::DiskDoubt open_doubt() const { return vouched ? wire::DiskDoubt() : doubt; }
   };

@@ -272,7 +272,7 @@ const char* MissingEvidence(Node& node, const EvidenceFile::Record& evidence, ui
   if (environment.journal_durable_end < evidence.testimony.marked_end) {
     return "etcd's mark is older than one that it had confirmed, or node-evidence is damaged";
   }
-  if (environment.marked_doubt != 0 && environment.marked_doubt != evidence.doubt.number) {
+  if (environment.marked_doubt != 0 && environment.marked_doubt != evidence.marked_doubt) {
     return "etcd's mark is from a start on another copy of these folders, which lacked evidence";
   }
   if (setbacks > evidence.testimony.setbacks) return "etcd has gone back since this node last ran";
@@ -357,7 +357,7 @@ absl::Status Recover(Node& node) {
     WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
   const absl::StatusOr<uint64_t> token =
-      environment.take_token(node.began, node.evidence_file.record().doubt.number);
+      environment.take_token(node.began, node.evidence_file.record().marked_doubt);
   WEIR_TRY(token.status());
   if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
