@@ -11,11 +11,14 @@ from recorded.reference import written_keys
 
 
 def parse_reply(text):
+    """Digits are a number, unless a $ comes first."""
     if text.startswith("["):
         return tuple(map(parse_reply, text[1:-1].split()))
     if text in ("BUSY", "UNKNOWN", "LOST", "ERR", "EXPIRED"):
         return Error(text)
-    return None if text == "nil" else int(text) if text.isdigit() else text.encode()
+    if text == "nil":
+        return None
+    return int(text) if text.isdigit() else text.lstrip("$").encode()
 
 
 def parse(history):
@@ -96,6 +99,28 @@ GROUPS = {
     "torn transaction": (
         "1 0-9 MULTI SET {g}x a , SET {g}y b > [OK OK]; 2 1-2 MGET {g}x {g}y > [a ?]", "b", "nil"),
     "transaction misses its own write": ("1 0-1 MULTI SET k a , GET k > [OK ?]", "a", "nil"),
+    "a floor is broken": (
+        "1 0-1 SET k 5 > OK; 1 2-3 ADDBY k -4 MIN 0 > OK; 2 2-3 ADDBY k -4 MIN 0 > ?", "nil", "OK"),
+    "a floor fails half a transaction": (
+        "1 0-1 MULTI SET {g}p a , ADDBY {g}n -1 MIN 0 > nil; 2 2-3 GET {g}p > ?", "nil", "a"),
+    "a bound is ignored": (
+        "1 0-1 SET k 5 > OK; 2 2-3 MULTI ADDBY k 1 , EXEC IFGE k 6 > ?", "nil", "[OK]"),
+    "a transfer is seen half done": (
+        "1 0-9 MULTI ADDBY {g}n -3 , ADDBY {h}n 3 > [OK OK]; 2 1-2 MGET {g}n {h}n > [-3 ?]",
+        "$3", "nil"),
+    "a transfer is made of separate writes": (
+        "1 0-9 MULTI ADDBY {g}n -3 , ADDBY {h}n 3 > [OK OK];"
+        "2 1-2 GET {g}n > -3; 3 3-4 GET {h}n > ?", "$3", "nil"),
+    "half an UNKNOWN transfer": (
+        "1 0-1 MULTI ADDBY {g}n -3 , ADDBY {h}n 3 > UNKNOWN; 2 2-3 MGET {g}n {h}n > [? $3]",
+        "-3", "nil"),
+    "two transfers each miss the other": (
+        "1 0-9 MULTI SET {g}x a , EXEC NX {h}x > [OK]; 2 0-9 MULTI SET {h}x b , EXEC NX {g}x > ?",
+        "nil", "[OK]"),
+    "a chain of transfers is seen out of order": (
+        "1 0-9 MULTI ADDBY {g}n -3 , ADDBY {h}n 3 > [OK OK];"
+        "2 0-9 MULTI ADDBY {h}n -3 MIN 0 , ADDBY {i}n 3 > [OK OK]; 3 1-2 MGET {g}n {i}n > [? $3]",
+        "-3", "nil"),
     "one of many UNKNOWNs lands twice": (
         "".join(f"{n} 0-1 SET k v{n} > UNKNOWN;" for n in range(1, 9))
         + "9 2-3 GET k > v1; 9 4-5 GET k > v2; 9 6-7 GET k > ?", "v3", "v1"),

@@ -1,5 +1,6 @@
 """Checks that each key group is linearizable, by searching for an order of its calls.
 
+Groups that a write links are searched as one, so a transaction across them must be atomic.
 The order must give every reply, respect real time, and keep a connection's calls on one key as they
 were sent. A refused call is not in it. A write in doubt is in it once or not at all, and never
 after a later write to one of its keys from its connection. A write whose node was fenced comes
@@ -30,26 +31,43 @@ class Step:
     shuts_out: int = 0  # Writes in doubt that cannot come after it.
 
 
+class _Links:
+    """Names one group for all that writes link, directly or through others."""
+
+    def __init__(self, calls: list[Call]) -> None:
+        self._next: dict[bytes, bytes] = {}
+        for call in calls:
+            groups = sorted(set(map(self.group_of, named_keys(call.words) if call.writes else ())))
+            self._next.update((group, groups[0]) for group in groups[1:])
+
+    def group_of(self, key: bytes) -> bytes:
+        group = group_of(key)
+        while group in self._next:
+            group = self._next[group]
+        return group
+
+
 def check_groups(calls: list[Call]) -> None:
-    """Each RANGE, KEYS and EXISTS must lie within one group."""
+    """Each RANGE, KEYS and EXISTS must lie within one group, or within linked ones."""
+    calls = [call for call in calls if call.outcome == "OK" or call.in_doubt]
+    links = _Links(calls)
     groups = defaultdict(list)
     for call in calls:
-        if call.outcome == "OK" or call.in_doubt:
-            for group, part in _parts(call):
-                groups[group].append(part)
+        for group, part in _parts(call, links):
+            groups[group].append(part)
     for parts in groups.values():
         _search(_steps(sorted(parts, key=lambda call: call.sent)))
 
 
-def _parts(call: Call) -> Iterator[tuple[bytes, Call]]:
+def _parts(call: Call, links: _Links) -> Iterator[tuple[bytes, Call]]:
     if call.words[0] != b"MGET":
-        yield group_of(named_keys(call.words)[0]), call
+        yield links.group_of(named_keys(call.words)[0]), call
         return
     if not isinstance(call.reply, tuple) or len(call.reply) != len(call.words) - 1:
         raise Violation(f"not one value for each key: {call}")
     pairs = defaultdict(list)
     for key, value in zip(call.words[1:], call.reply):
-        pairs[group_of(key)].append((key, value))
+        pairs[links.group_of(key)].append((key, value))
     for group in pairs:
         keys, values = zip(*pairs[group])
         yield group, replace(call, words=(b"MGET", *keys), reply=values)

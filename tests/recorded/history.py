@@ -9,7 +9,7 @@ Words = tuple[bytes, ...]
 
 _WRITES = (b"SET", b"MSET", b"DEL", b"UNLINK", b"SETNX", b"MSETNX", b"GETSET", b"GETDEL",
            b"DELIFEQ", b"APPEND", b"SETRANGE", b"INCR", b"DECR", b"INCRBY", b"DECRBY",
-           b"INCRBYFLOAT", b"PEXPIRE", b"PERSIST", b"DELRANGE")
+           b"INCRBYFLOAT", b"ADDBY", b"PEXPIRE", b"PERSIST", b"DELRANGE")
 
 # A step's failure on its key's value is a result like any other.
 NOT_AN_INTEGER = "value is not an integer or out of range"

@@ -11,6 +11,7 @@ Rows = dict[bytes, bytes]
 _WATCH = b"\xff"
 # So is the time from which a key may expire: from this and the key to that time.
 _DEADLINE = b"\xfe"
+_COUNTING = (b"INCR", b"DECR", b"ADDBY")
 
 
 def group_of(key: bytes) -> bytes:
@@ -76,7 +77,7 @@ def execute(rows: Rows, words: Words, sent: float = 0) -> tuple[Rows, Reply]:
         keys = sorted((key for key in rows if covers(words, key)), reverse=b"REV" in args)
         return rows, tuple(word for key in keys[:limit_of(words)] for word in (key, rows[key]))
     changes, reply = _write(rows, name, args)
-    if name.startswith((b"INCR", b"DECR", b"APPEND", b"SETRANGE")) or b"KEEPTTL" in args:
+    if name.startswith((*_COUNTING, b"APPEND", b"SETRANGE")) or b"KEEPTTL" in args:
         return _changed(rows, changes), reply
     expires = name == b"PEXPIRE" or b"PX" in args
     deadline = b"%f" % (sent + int(args[-1]) / 1000) if expires else None
@@ -96,6 +97,8 @@ def _conditions(words: Words) -> Iterator[tuple[bytes, bytes, bytes]]:
 
 def _holds(rows: Rows, name: bytes, key: bytes, operand: bytes) -> bool:
     old = rows.get(key)
+    if name in (b"IFGE", b"IFLE"):  # Only on keys that hold integers.
+        return int(old or 0) >= int(operand) if name == b"IFGE" else int(old or 0) <= int(operand)
     return {b"NX": old is None, b"XX": old is not None, b"IFEQ": old == operand,
             b"IFNE": old != operand, b"WATCHED": _WATCH + operand in rows}[name]
 
@@ -109,6 +112,8 @@ def _transact(before: Rows, commands: list[Words], sent: float) -> tuple[Rows, R
         rows, reply = execute(rows, command, sent)
         if isinstance(reply, Error):
             return before, Error(f"EXECABORT Transaction discarded because of: {NOT_AN_INTEGER}")
+        if command[0] == b"ADDBY" and reply is None:
+            return before, None
         replies.append(reply)
     return rows, tuple(replies)
 
@@ -148,9 +153,11 @@ def _write(rows: Rows, name: bytes, args: Words) -> tuple[Mapping[bytes, bytes |
                       if option in (b"NX", b"XX", b"IFEQ", b"IFNE"))
         reply = old if b"GET" in options else b"OK" if applies else None
         return {key: args[1]} if applies else {}, reply
-    assert name.startswith((b"INCR", b"DECR")), name  # INCRBYFLOAT only on whole numbers.
+    assert name.startswith(_COUNTING), name  # INCRBYFLOAT only on whole numbers.
     if old is not None and not re.fullmatch(rb"-?\d+", old):
         return {}, Error(f"ERR {NOT_AN_INTEGER}")
     amount = int(float(args[1])) if args[1:] else 1
-    total = int(old or 0) + (amount if name.startswith(b"INCR") else -amount)
+    total = int(old or 0) + (-amount if name.startswith(b"DECR") else amount)
+    if name == b"ADDBY":
+        return ({}, None) if args[2:] and total < int(args[3]) else ({key: b"%d" % total}, b"OK")
     return {key: b"%d" % total}, b"%d" % total if name == b"INCRBYFLOAT" else total

@@ -110,6 +110,7 @@ class Groups:
             (b"SETRANGE", key, b"%d" % chance.randrange(20), _new_value(chance, 50)),
             (b"INCR", key), (b"INCR", counter), (b"DECR", counter), (b"INCRBY", counter, amount),
             (b"DECRBY", counter, amount), (b"INCRBYFLOAT", counter, amount + b".0"),
+            (b"ADDBY", counter, amount), (b"ADDBY", counter, b"-1" + amount[1:], b"MIN", b"0"),
             (b"SET", counter, amount), (b"SET", key, _new_value(chance, 50), b"PX", ttl),
             (b"PEXPIRE", chance.choice([key, counter]), ttl), (b"PERSIST", key),
             (b"SET", key, _new_value(chance, 50), b"KEEPTTL")]
@@ -130,6 +131,7 @@ class Groups:
             read = (chance.choice([b"GET", b"GET", b"STRLEN", b"TYPE"]), key)
             name, *operand = chance.choice(self._conditions(key))
             end = (b"EXEC", name, key, *operand) if chance.random() < 0.5 else (b"EXEC",)
+            end += chance.choice([(), (), (chance.choice([b"IFGE", b"IFLE"]), group + b"n", b"0")])
             return transaction([self._write(chance, group), read, self._write(chance, group), end])
         if kind < 0.67:
             return chance.choice([(b"STRLEN", key), (b"TYPE", key), (b"EXISTS", *several),

@@ -1,0 +1,54 @@
+# Where the time goes at full size
+
+## The question
+
+One machine cannot say what a write waits for on 20 compute and 40 memory machines. So each large change is run there, beside a model that only moves the same bytes, with every thread's time counted.
+
+## Method
+
+There are 20 compute and 10 load machines of 8 cores, 40 memory machines of 4, and one etcd of 4. All are virtual, on shared hosts with AMD EPYC processors whose speeds differ. Their traffic passes through a tunnel that runs on their own cores.
+Each run starts a new cluster with default settings and pools of 8 GiB, loads 20 million keys, warms up for 10 s, and is timed for 24 to 30 s. That is the full rate on 0.3% of the ledger's keys.
+`weir bench --rate 1800000 --keys 20000000 --threads 2 --tick 3ms` runs in ten parts. For the Redis protocol each load machine also has a proxy, with 64 connections.
+
+A sampler on each machine reads `/proc` and `/metrics` at both ends of the timed run. It also sleeps for 5 ms at a time, to see the machine stall. Three figures with slashes are the median machine, the one at 90%, and the last.
+A write has **missed** if it was refused, was not issued, or took over 50 ms.
+
+**The limit** is the wire model: the same bytes, hops and syncs on the same machines, with nothing stored, and an answer after two copies. It runs before and after Weir. For CPU the limit is 4.3 µs for a write with its lookup and half a delete,
+a sum of the measured costs of cache misses, copies, checksums and messages.
+
+## Before the redesign: 0ecfec00
+
+Each column is one run. No answer was wrong.
+
+| | The limit | C++ client | C++, `--lanes 2` | Redis protocol |
+| --- | --- | --- | --- | --- |
+| Loading: the load machines were done after, s | 11, at 1.8M/s | 40.3 / 40.4 / 40.4 | 37.3 / 37.6 / 37.6 | 27.8 / 32.7 / 32.7 |
+| Writes carried, a second | 1.80M | 1.73M | 1.79M | 0.79M |
+| A write: median; slowest 1%, ms | 16; 54 and 90 | 29; refused | 39; 923 | Refused |
+| A lookup: median; slowest 1%, ms | 16; 104 and 149 | 25; refused | 35; 914 | 327; refused |
+| Writes missed | 1.1% and 3.8% | **18.7%** | **30%** | **91%** |
+| Writes refused | | 3.9% | None | 30% |
+| Mean wait inside the owner: a write; a lookup, ms | | 16; 11 | 28; 18 | 14; 8 |
+| Nodes' CPU for a write with its lookup, µs | 4.3 | 28 | 33 | 47 |
+| Compute node: the busiest lane computes or sends, share of the time | 0.20 / 0.23 / 0.26 | 0.81 / 0.95 / 0.99 | 0.45 / 0.51 / 0.52 | 0.65 / 0.74 / 0.74 |
+| Of that, in the kernel, which is mostly sending | 0.15 | 0.18 | 0.03, and 0.18 on the network loop | 0.14 |
+| It waits for a core | 0.01 | 0.03 | 0.04 | 0.03 |
+| The tunnel's cores | 1.5 | 1.6 | 1.6 | 1.5 |
+| Cores that the host took away | 0.2 / 1.6 / 2.3 | 0.2 / 0.9 / 1.1 | 0.2 / 0.9 / 1.4 | 0.3 / 1.2 / 2.4 |
+| Memory node: Weir's cores | 0.24 / 0.26 / 0.28 | 0.77 / 0.85 / 0.90 | 0.87 / 0.95 / 1.01 | 0.64 / 0.76 / 0.91 |
+| Its threads wait for a core, s a second | 0.04 | 0.3 | 0.5 | 0.2 |
+| Its disk is busy | 0.27 | 0.22 | 0.25 | 0.20 |
+| Fail-overs of live nodes, a second; each takes, ms | | 2.7; 60 | **18; 78** | 1.1; 43 |
+| etcd's cores | | 2.2 | 2.2 | 2.1 |
+
+The model's very first run, on machines that had just started, missed 27%, with waits of 2 s. It is left out of the table. Two more runs of the C++ client ended before their timed part, because loading took 46 and 47 s.
+
+### Why the last ones were last
+
+- **The C++ client: more work.** The fullest lanes had 1.2 times the mean load, and no idle time. All refusals came from lanes that lacked CPU. The machines hardly stalled: one compute machine in twenty lost over 15 ms at a time, for 0.5% of the run.
+- **Two lanes: Weir's own reactions.** No lane was full, and nothing was refused. But a standby waits for only 15 ms of silence unless it is busy, and packets are often later than that. Each needless take-over held a range's writes for 78 ms, the planner
+  moved 24 ranges a second, and it had emptied four nodes as slow. So this is why a second lane made things worse, and a cheaper lane would do the same. One load machine was also short of CPU, and missed 90%; the others missed 22% to 26%.
+- **The Redis protocol: the proxies.** Owners answered in 14 ms, yet a command spent 133 ms in its proxy, whose two lanes were 75% busy. The proxies refused nearly half of all commands themselves.
+- **Loading: waiting for the planner.** All load machines ended together, at a quarter of the rate that the cluster then carried. Copies were told to move 421 times in one run, and the rate slumped for 15 s.
+
+The owners' lanes and the proxies were busy, so they must be given less to do. The tail came from take-overs and from marks in etcd, so that coordination must change.
