@@ -2,17 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/base/counter.h"
 #include "common/base/hash.h"
-#include "common/io/disk/file_error.h"
 #include "memory/replica/inventory.h"
+#include "memory/replica/reads/read_checks.h"
 #include "memory/replica/restart/recovery.h"
 
 namespace weir::replica {
 namespace {
 
 using rpc::Code;
-using Line = io::ReadQueue::Line;
 using rpc::ReplyTo;
 
 constexpr size_t kPageSize = kMiB;
@@ -22,30 +20,7 @@ constexpr size_t kFetchSize = 256 * kKiB;
 // Of what peers fetch: about 1 MiB, from whole blocks. Rows come from all runs at once.
 constexpr store::ReadCost kPieceCost{kMiB, 4 * kMiB};
 constexpr store::ReadCost kSalvageCost{kMiB, 16 * kMiB};
-// Above the round trip that it takes to ask another replica.
-constexpr Duration kDiskDelayTolerated = 4ms;
-// A read that is given to such a disk may never end.
-constexpr Duration kDiskStuckAfter = 100ms;
-constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
-constexpr std::string_view kDisputed = "the copies of a key differ, and none is known to be right";
 constexpr std::string_view kOutvoted = "the copy differs from its peers";
-
-Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
-Counter declined_lookups("weir_replica_declined_lookups_total",
-                         "Cold reads left to another replica, as this one's disk was behind");
-Counter threaded_lookups("weir_replica_threaded_lookups_total",
-                         "Cold lookups that needed a thread");
-
-Line LineOf(bool for_write) { return for_write ? Line::kForWriters : Line::kForReaders; }
-
-bool DiskIsStuck(const Node& node) {
-  return node.environment.files.LongestWait() > kDiskStuckAfter;
-}
-
-wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only, wire::Stamp at) {
-  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline, at};
-  return {value, 0, deadline, at};
-}
 
 // Blocks.
 absl::StatusOr<wire::Digest::Reply> ReadDigest(store::PageReader& reader) {
@@ -96,8 +71,8 @@ void CallServer::OfferWithTicket() {
   (server_.Handle<Requests>(handle), ...);
 }
 
-template <class Request, class... Rest>
-void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replica, Rest... rest) {
+template <class Request>
+void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replica) {
   if (replica == nullptr) return server_.Fail(to, Code::kRevoked, "the range is unknown");
   const std::lock_guard lock(*replica);
   if (!replica->Honours(TicketOf(request))) {
@@ -109,7 +84,7 @@ void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replic
   if (!kSuitsEmpty && replica->contents() == nullptr) {
     return server_.Fail(to, Code::kRetry, "the replica is empty");
   }
-  Handle(to, request, *replica, std::move(rest)...);
+  Handle(to, request, *replica);
 }
 
 template <class Reply>
@@ -126,15 +101,11 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       loop_(loop),
       gate_(loop, server_, node.options.read_memory_size),
       context_(node, loop),
-      indexer_(loop),
-      reads_(loop),
-      lookups_(loop, [this](ReplyTo to, const wire::Lookup& request, Replica* replica,
-                            store::LookupPrefetch& prefetch) {
-        CheckTicket(to, request, replica, ReadGate::Pass(), &prefetch);
-      }) {
+      indexer_(loop) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
-        wire::Verify, wire::Lookup, wire::RaiseLevel>();
+        wire::Verify, wire::RaiseLevel>();
   Offer<wire::Purge, wire::CheckMarks, wire::TrustDisks, wire::Testify>();
+  OfferWithTicket<wire::Lookup, wire::LookupBatch>();
   OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison, wire::LeaveMark>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
@@ -383,22 +354,11 @@ absl::AnyInvocable<void(bool)> CallServer::ReplyingOnMark(ReplyTo to) {
 }
 
 std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoint& point,
-                                                Replica& replica, const Bounds* interval) {
-  Contents& contents = *replica.contents();
-  if (contents.applied() < point.commit) replica.Absorb({.commit = point.commit});
-  const Position at = point.at == 0 ? store::kNewest : point.at;
-  if (replica.standing() != wire::Standing::kVoter || !replica.Honours(point.ticket) ||
-      contents.applied() < std::max(point.commit, point.at)) {
-    server_.Fail(to, Code::kRetry, "the replica has not caught up");
-  } else if (interval != nullptr &&
-             interval->Intersect(contents.state().range.bounds) != *interval) {
-    // Before the position is judged: a split takes the pins along with the keys.
-    server_.Fail(to, Code::kElsewhere);
-  } else if (!contents.tree().Readable(at) || !contents.Trusts(at)) {
-    server_.Fail(to, Code::kExpired, "the position is no longer kept");
-  } else {
-    return at;
-  }
+                                                Replica& replica, const Bounds& interval) {
+  if (replica.contents()->applied() < point.commit) replica.Absorb({.commit = point.commit});
+  const std::optional<Refusal> refusal = CheckRead(replica, point, &interval);
+  if (!refusal) return PositionOf(point);
+  server_.Fail(to, refusal->code, refusal->detail);
   return std::nullopt;
 }
 
@@ -406,126 +366,22 @@ template <class Read, class MakeReply>
 void CallServer::ReadFromDisk(const ReadGate::Read& at_gate, Read read, MakeReply reply) {
   auto begin = [this, to = at_gate.to, read = std::move(read),
                 reply = std::move(reply)](ReadGate::Pass pass) mutable {
-    Offload(to, std::move(read),
-            [reply, pass = std::move(pass)](const auto& result) { return reply(result); });
+    context_.offloader.Run(
+        node_.environment.readers, std::move(read),
+        [this, to, reply = std::move(reply), pass = std::move(pass)](const auto& result) {
+          if (result.ok()) return gate_.Reply(to, reply(*result));
+          server_.Fail(to, CodeOfFailedRead(result.status()),
+                       std::string(result.status().message()));
+        });
   };
   ReadGate::Pass pass = gate_.TryPass(at_gate);
   pass ? begin(std::move(pass)) : gate_.Wait(at_gate, std::move(begin));
 }
 
-template <class Read, class MakeReply>
-void CallServer::Offload(ReplyTo to, Read read, MakeReply reply) {
-  context_.offloader.Run(node_.environment.readers, std::move(read),
-                         [this, to, reply = std::move(reply)](auto result) {
-                           if (!result.ok()) {
-                             const Code code =
-                                 io::IsShortage(result.status()) ? Code::kBusy : Code::kDamaged;
-                             return server_.Fail(to, code, std::string(result.status().message()));
-                           }
-                           gate_.Reply(to, reply(*result));
-                         });
-}
-
-void CallServer::Pursue(ColdRead read) {
-  const store::ColdLookup::Step step = read.lookup->Advance();
-  if (step.done)
-    return gate_.Reply(read.to,
-                       LookupReply(step.value, step.deadline, read.presence_only, read.at));
-  if (step.block_size <= Quota::kSmallSize) {
-    Quota::Charge charge = gate_.ChargeSmall(read.key_size, read.for_write);
-    if (charge.size() == 0) return server_.Fail(read.to, Code::kBusy, kDiskIsBusy);
-    return ReadBlock(std::move(read), step.read, std::move(charge));
-  }
-  // Even if only its presence matters, the whole block must pass its checksum.
-  const ReadGate::Read at_gate{
-      read.to, {step.block_size, 2 * step.block_size}, read.key_size, read.for_write};
-  if (ReadGate::Pass pass = gate_.TryPass(at_gate)) {
-    return ReadBlock(std::move(read), step.read, std::move(pass));
-  }
-  if (read.declinable && gate_.delay(at_gate) > kDiskDelayTolerated) return Decline(read.to);
-  // So many are enough to keep the disk busy, so they give way to the journal.
-  gate_.Wait(at_gate,
-             [this, read = std::move(read), request = step.read](ReadGate::Pass pass) mutable {
-               context_.gate.Pass(DiskGate::kRead, [this, read = std::move(read), request,
-                                                    pass = std::move(pass)]() mutable {
-                 ReadBlock(std::move(read), request, std::move(pass));
-               });
-             });
-}
-
-template <class Memory>
-void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& request,
-                           Memory memory) {
-  const Line line = LineOf(read.for_write);
-  auto next = [this, read = std::move(read), memory = std::move(memory)](bool filled) mutable {
-    if (filled) return Pursue(std::move(read));
-    threaded_lookups.Add();
-    Offload(
-        read.to, [lookup = std::move(read.lookup)] { return lookup->Run(); },
-        [presence_only = read.presence_only, at = read.at,
-         memory = std::move(memory)](const store::ColdLookup::Step& last) {
-          return LookupReply(last.value, last.deadline, presence_only, at);
-        });
-  };
-  // Handing a read to a disk that is stuck can block the loop.
-  request && !DiskIsStuck(node_) ? reads_.Add(line, *request, std::move(next)) : next(false);
-}
-
-void CallServer::Decline(ReplyTo to) {
-  declined_lookups.Add();
-  server_.Fail(to, Code::kBusy);
-}
-
-void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
-  loop_.CountRequest();
-  lookups_.Add(to, request, Find(request.point.ticket.range));
-}
-
-void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica,
-                        ReadGate::Pass pass, store::LookupPrefetch* prefetch) {
-  Contents& contents = *replica.contents();
-  const Bounds& bounds = contents.state().range.bounds;
-  wire::ReadPoint point = request.point;
-  // Taking in a few records costs several lookups. A key outside may have come with a join.
-  if (point.at == 0 && contents.applied() + request.slack >= point.commit &&
-      bounds.Contains(request.key)) {
-    point.commit = 0;
-  }
-  const std::optional<Position> at = PrepareRead(to, point, replica);
-  if (!at) return;
-  if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
-  if (replica.credence().Disputes(request.key)) return server_.Fail(to, Code::kDamaged, kDisputed);
-  if (!pass) lookups.Add();
-  const wire::Stamp stamp{replica.promised(),
-                          point.at != 0 ? *at : std::max(contents.applied(), request.point.commit)};
-  store::Lookup found = prefetch != nullptr ? contents.tree().Get(*prefetch, *at)
-                                            : contents.tree().Get(request.key, *at);
-  if (found.cold != nullptr) {
-    if (request.declinable &&
-        (reads_.delay(LineOf(request.for_write)) > kDiskDelayTolerated || DiskIsStuck(node_))) {
-      return Decline(to);
-    }
-    return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
-                   request.presence_only, request.for_write, request.declinable, stamp});
-  }
-  const wire::Lookup::Reply reply =
-      LookupReply(found.value, found.deadline, request.presence_only, stamp);
-  const size_t size = reply.value.value_or("").size();
-  if (size <= Quota::kSmallSize || pass) return gate_.Reply(to, reply);
-  const ReadGate::Read at_gate{to, {size, size}, request.key.size(), request.for_write};
-  if (const ReadGate::Pass granted = gate_.TryPass(at_gate)) return gate_.Reply(to, reply);
-  // The value may be gone by then, so it is looked up again.
-  gate_.Wait(at_gate, [this, to, again = request, key = std::string(request.key),
-                       &replica](ReadGate::Pass granted) mutable {
-    again.key = key;
-    CheckTicket(to, again, &replica, std::move(granted));
-  });
-}
-
 void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {
   loop_.CountRequest();
   if (request.interval.empty() || request.limit == 0) return server_.Fail(to, Code::kInvalid);
-  const std::optional<Position> at = PrepareRead(to, request.point, replica, &request.interval);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica, request.interval);
   if (!at) return;
   Contents& contents = *replica.contents();
   const auto reply = [](const store::Page& page) {
@@ -548,7 +404,7 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
       return gate_.Reply(to, reply(*page));
     }
   }
-  if (request.declinable && DiskIsStuck(node_)) return Decline(to);
+  if (request.declinable && DiskIsStuck(node_)) return server_.Fail(to, Declined());
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
   auto read = [reader = std::move(reader), request, credence = replica.credence()] {
@@ -562,7 +418,7 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
 
 void CallServer::Handle(ReplyTo to, const wire::Digest& request, Replica& replica) {
   if (request.interval.empty()) return server_.Fail(to, Code::kInvalid);
-  const std::optional<Position> at = PrepareRead(to, request.point, replica, &request.interval);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica, request.interval);
   if (!at) return;
   if (DiskIsStuck(node_)) return server_.Fail(to, Code::kBusy);
   std::unique_ptr<store::PageReader> reader =

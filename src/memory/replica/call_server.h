@@ -4,11 +4,10 @@
 
 #include <map>
 
-#include "common/io/disk/read_queue.h"
 #include "common/rpc/server.h"
 #include "memory/replica/feed/feed_server.h"
 #include "memory/replica/maintenance/purger.h"
-#include "memory/replica/reads/lookup_batch.h"
+#include "memory/replica/reads/lookup_server.h"
 #include "memory/replica/reads/read_gate.h"
 #include "memory/replica/repair/catch_up.h"
 #include "memory/replica/repair/verifier.h"
@@ -26,22 +25,12 @@ class CallServer {
   void Accept(std::unique_ptr<io::Stream> stream) { server_.Accept(std::move(stream)); }
 
  private:
-  struct ColdRead {
-    rpc::ReplyTo to;
-    std::unique_ptr<store::ColdLookup> lookup;
-    uint32_t key_size = 0;
-    bool presence_only = false;
-    bool for_write = false;
-    bool declinable = false;
-    wire::Stamp at;
-  };
-
   template <class... Requests>
   void Offer();
   template <class... Requests>
   void OfferWithTicket();
-  template <class Request, class... Rest>
-  void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica, Rest... rest);
+  template <class Request>
+  void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica);
   template <class Reply>
   void ReplyOnceDurable(rpc::ReplyTo to, Reply reply);
   absl::AnyInvocable<void(bool)> ReplyingOnMark(rpc::ReplyTo to);
@@ -61,7 +50,6 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
-  void Handle(rpc::ReplyTo to, const wire::Lookup& request);
 
   // These get the ticket's replica, locked. All but the first four require its contents.
   void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
@@ -70,8 +58,12 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::JudgeRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::LeaveMark& request, Replica& replica);
-  void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
-              ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);
+  void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica) {
+    lookups_.Serve(to, request, replica);
+  }
+  void Handle(rpc::ReplyTo to, const wire::LookupBatch& request, Replica& replica) {
+    lookups_.Serve(to, request, replica);
+  }
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Digest& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::NoteComparison& request, Replica& replica);
@@ -85,20 +77,11 @@ class CallServer {
   wire::Room Grant(Replica& replica, const wire::Grant& request);
   // The position to read at; nothing if the request was refused.
   std::optional<Position> PrepareRead(rpc::ReplyTo to, const wire::ReadPoint& point,
-                                      Replica& replica, const Bounds* interval = nullptr);
+                                      Replica& replica, const Bounds& interval);
   // Once the gate lets it, runs `read` off the loop, and answers with what `reply` makes of its
   // result.
   template <class Read, class MakeReply>
   void ReadFromDisk(const ReadGate::Read& at_gate, Read read, MakeReply reply);
-  // The same for a read that has its memory, which `reply` holds.
-  template <class Read, class MakeReply>
-  void Offload(rpc::ReplyTo to, Read read, MakeReply reply);
-  // Each step that needs the disk is left to the kernel, or failing that to a thread.
-  void Pursue(ColdRead read);
-  // `memory` is a pass or a charge.
-  template <class Memory>
-  void ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& request, Memory memory);
-  void Decline(rpc::ReplyTo to);
 
   Node& node_;
   io::Loop& loop_;
@@ -109,8 +92,7 @@ class CallServer {
   Purger purger_{node_, loop_};
   FeedServer feed_server_{context_, server_, gate_};
   Indexer indexer_;
-  io::ReadQueue reads_;
-  LookupBatch lookups_;
+  LookupServer lookups_{context_, server_, gate_};
   absl::flat_hash_map<RangeId, Replica*> known_;  // Spares the node's lock.
   size_t import_count_ = 0;
   std::map<RangeId, CatchUp> catch_ups_;

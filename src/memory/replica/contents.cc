@@ -1,6 +1,7 @@
 #include "memory/replica/contents.h"
 
 #include "common/base/counter.h"
+#include "common/base/prefetch.h"
 
 namespace weir::replica {
 namespace {
@@ -19,6 +20,33 @@ store::Retention RetentionOf(const log::RangeState& state, Position floor,
   std::ranges::sort(retention.pins);
   return retention;
 }
+
+// Parsing leaps over the values, so the processor does not see the next write coming. Fetching all
+// at once would not do either: it drops the prefetches for which it has no room.
+class ReadAhead {
+ public:
+  // At a record, from which the log goes on for that many bytes, usually in the same block.
+  void Enter(const char* record, size_t size) {
+    const auto place = reinterpret_cast<uintptr_t>(record);
+    if (fetched_ - place > kDistance + kCacheLineSize) fetched_ = place;
+    end_ = place + size;
+    Reach(record);
+  }
+
+  void Reach(const char* parsed) {
+    const auto place = reinterpret_cast<uintptr_t>(parsed);
+    const uintptr_t goal = std::min(place + kDistance, end_);
+    for (fetched_ = std::max(fetched_, place); fetched_ < goal; fetched_ += kCacheLineSize) {
+      Prefetch(nullptr, 1, fetched_);
+    }
+  }
+
+ private:
+  static constexpr size_t kDistance = 3 * kKiB;
+
+  uintptr_t fetched_ = 0;
+  uintptr_t end_ = 0;
+};
 
 // For a record that the range's state has accepted.
 void ExtendTimeline(store::Tree& tree, const log::Record& record) {
@@ -101,12 +129,15 @@ void Contents::Learn(log::Progress progress) {
 
 bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplied on_applied) {
   bool understood = true;
+  ReadAhead read_ahead;
   Walk(applied(), [&](const log::Record& record, const pool::Block& block) {
     const Position version = record.end().position;
     if (version > progress_.commit) return false;
+    read_ahead.Enter(record.bytes().data(), end() - record.start());
     understood = state_.Apply(
         record,
         [&](const log::Mutation& change) {
+          read_ahead.Reach(std::to_address(change.value.value_or(change.key).end()));
           tree_->Insert(change.key, change.value, version, block, change.deadline != 0);
         },
         [&](log::RangeState child) {

@@ -72,16 +72,11 @@ double ShareInside(const SortedFile& file, const Bounds& bounds) {
          static_cast<double>(file.ref().data_size);
 }
 
-RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash)
-    : files_(&files), hash_(hash), group_hash_(GroupHash(key, hash)) {
-  StepFilters(key);
-}
-
-bool RunSearch::StepFilters(std::string_view key) {
+bool RunSearch::StepFilters(std::string_view key, PrefetchBurst& burst) {
   if (stage_ == Stage::kGroupFilter) {
     if (ProbeOf(next_, key).LineFor(group_hash_).MayContain(group_hash_)) {
       stage_ = Stage::kBlock;
-      return block_search_->Step(key);
+      return block_search_->Step(key, burst);
     }
     stage_ = Stage::kKeyFilter;
     ++next_;
@@ -90,8 +85,8 @@ bool RunSearch::StepFilters(std::string_view key) {
     const Filter::Line* line = lines_[next_ % kProbedAtOnce];
     if (line == nullptr || !line->MayContain(hash_)) continue;
     const Run::Probe probe = ProbeOf(next_, key);
-    PrefetchLine(&probe.LineFor(group_hash_));
-    block_search_.emplace(*probe.file);
+    burst.Add(&probe.LineFor(group_hash_));
+    block_search_.emplace(*probe.file, burst);
     stage_ = Stage::kGroupFilter;
     return true;
   }
@@ -102,22 +97,22 @@ bool RunSearch::StepFilters(std::string_view key) {
   for (size_t run = next_; run < fetched_end_; ++run) {
     const Run::Probe probe = ProbeOf(run, key);
     lines_[run % kProbedAtOnce] = probe.file != nullptr ? &probe.LineFor(hash_) : nullptr;
-    PrefetchLine(lines_[run % kProbedAtOnce]);
+    burst.Add(lines_[run % kProbedAtOnce]);
   }
   return next_ < fetched_end_;
 }
 
-bool RunSearch::Step(std::string_view key) {
-  if (stage_ < Stage::kBlock) return StepFilters(key);
+bool RunSearch::Step(std::string_view key, PrefetchBurst& burst) {
+  if (stage_ < Stage::kBlock) return StepFilters(key, burst);
   if (stage_ == Stage::kValue) return false;
-  if (block_search_->Step(key)) return true;
+  if (block_search_->Step(key, burst)) return true;
   const std::optional<BlockView> block = block_search_->block();
   if (block && std::exchange(stage_, Stage::kHeads) == Stage::kBlock &&
-      block->PrefetchHeadsFor(hash_)) {
+      block->PrefetchHeadsFor(hash_, burst)) {
     return true;
   }
   if (block) newest_ = block->Find(key, hash_, kNewest);
-  if (newest_ && newest_->value) PrefetchHead(*newest_->value);
+  if (newest_ && newest_->value) burst.Add(*newest_->value);
   stage_ = Stage::kValue;
   return false;
 }
@@ -132,8 +127,8 @@ absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& rea
     return absl::OkStatus();
   }
   for (;; ++next_, stage_ = Stage::kKeyFilter) {
-    while (stage_ < Stage::kBlock) {
-      if (!StepFilters(key)) return absl::OkStatus();
+    for (PrefetchBurst burst; stage_ < Stage::kBlock; burst.Issue()) {
+      if (!StepFilters(key, burst)) return absl::OkStatus();
     }
     const SortedFile& file = block_search_->file();
     const size_t number = block_search_->Finish(key, at);

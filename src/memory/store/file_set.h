@@ -95,12 +95,12 @@ inline uint64_t BytesInside(const SortedFile& file, const Bounds& bounds) {
 // A search for one key through a set's runs. Every call takes that key. The set must outlive it.
 class RunSearch {
  public:
-  // Starts to fetch the first filters, so that their cache misses overlap.
-  RunSearch(const FileSet& files, std::string_view key, uint64_t hash);
+  RunSearch(const FileSet& files, std::string_view key, uint64_t hash)
+      : files_(&files), hash_(hash), group_hash_(GroupHash(key, hash)) {}
 
-  // Does a part of Find()'s work, up to the next dependent cache miss, which it starts to fetch.
+  // Does a part of Find()'s work, up to the next dependent cache miss, which it adds to the burst.
   // False once it has no more to fetch.
-  bool Step(std::string_view key);
+  bool Step(std::string_view key, PrefetchBurst& burst);
   // Sets `found` from the first run with a version of the same key up to `at`; it lasts as long as
   // the reader's block. After a failure, another call goes on from the run that could not be read.
   absl::Status Find(std::string_view key, Position at, BlockReader& reader, Record& found);
@@ -121,7 +121,7 @@ class RunSearch {
     return sole.file != nullptr ? sole : files_->runs[run]->ProbeFor(key);
   }
   // False once no run is left.
-  bool StepFilters(std::string_view key);
+  bool StepFilters(std::string_view key, PrefetchBurst& burst);
 
   const FileSet* files_;
   uint64_t hash_;

@@ -10,7 +10,7 @@
 #include "memory/store/dead_files.h"
 #include "memory/store/file/file_claims.h"
 #include "memory/store/file/interest.h"
-#include "memory/store/lookup_prefetch.h"
+#include "memory/store/lookup_batch.h"
 #include "memory/store/memtable/memtables.h"
 #include "memory/store/merge/layout.h"
 #include "memory/store/merge/samples.h"
@@ -20,55 +20,6 @@
 
 namespace weir::store {
 namespace {
-
-class RunsLookup final : public ColdLookup {
- public:
-  RunsLookup(std::shared_ptr<const FileSet> files, RunSearch search, std::string_view key,
-             Position at, std::shared_ptr<ScanReports> reports, TimelinePtr timeline)
-      : files_(std::move(files)),
-        timeline_(std::move(timeline)),
-        search_(std::move(search)),
-        key_(key),
-        at_(at),
-        reports_(std::move(reports)) {}
-  ~RunsLookup() override {
-    if (const size_t count = search_.false_match_count()) {
-      reports_->run_cost += count * RunCost::kDiskRead;
-    }
-  }
-
-  Step Advance() override {
-    Step step;
-    const absl::Status found = Find(step);
-    if (found != WouldBlock()) return step;
-    step.block_size = reader_.missed_size();
-    step.read = reader_.RequestMissed();
-    return step;
-  }
-
-  absl::StatusOr<Step> Run() override {
-    reader_ = BlockReader(Access::kBlocking);
-    Step step;
-    WEIR_TRY(Find(step));
-    return step;
-  }
-
- private:
-  absl::Status Find(Step& step) {
-    Record found;
-    WEIR_TRY(search_.Find(key_, at_, reader_, found));
-    step = timeline_->Hides(found, at_) ? Step{true} : Step{true, found.value, found.deadline};
-    return absl::OkStatus();
-  }
-
-  const std::shared_ptr<const FileSet> files_;
-  const TimelinePtr timeline_;
-  RunSearch search_;
-  const std::string key_;
-  const Position at_;
-  const std::shared_ptr<ScanReports> reports_;
-  BlockReader reader_{Access::kResident};
-};
 
 class LsmTree final : public Tree {
  public:
@@ -112,15 +63,17 @@ class LsmTree final : public Tree {
   }
 
   Lookup Get(std::string_view key, Position at) override {
-    return Find(key, Hash(key), at, nullptr);
-  }
-  Lookup Get(LookupPrefetch& prefetch, Position at) override {
-    return Find(prefetch.key(), prefetch.hash(), at, &prefetch);
+    interest_.CountRead();
+    const LookupSources sources{files_, timeline_, reports_, at};
+    const uint64_t hash = Hash(key);
+    if (const Entry* entry = memtables_.Find(key, hash, at)) return sources.Shown(entry->record());
+    RunSearch search(*files_, key, hash);
+    return sources.Find(search, key, reader_);
   }
 
-  void StepPrefetch(LookupPrefetch& prefetch) override {
-    prefetch.last_version = last_version_;
-    prefetch.Step(memtables_, files_);
+  void Get(LookupBatch& batch, Position at, LookupBatch::Answer answer) override {
+    interest_.CountRead(batch.added_count());
+    batch.Begin(memtables_, {files_, timeline_, reports_, at}, answer);
   }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
@@ -305,27 +258,6 @@ class LsmTree final : public Tree {
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
 
  private:
-  Lookup Find(std::string_view key, uint64_t hash, Position at, LookupPrefetch* prefetch) {
-    interest_.CountRead();
-    RunSearch* begun = prefetch != nullptr ? prefetch->SearchOf(*files_) : nullptr;
-    const bool missed =
-        begun != nullptr && prefetch->missed_index() && prefetch->last_version == last_version_;
-    if (const Entry* entry = memtables_.Find(key, hash, at, missed))
-      return Shown(entry->record(), at);
-    if (begun != nullptr) return FindInFiles(*begun, key, at, prefetch->reader());
-    RunSearch search(*files_, key, hash);
-    return FindInFiles(search, key, at, reader_);
-  }
-
-  Lookup FindInFiles(RunSearch& search, std::string_view key, Position at, BlockReader& reader) {
-    Record found;
-    const bool resident = search.Find(key, at, reader, found).ok();
-    run_cost_.Add(search.probed_count() * RunCost::kFilterProbe);
-    if (resident) return Shown(found, at);
-    return {.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at, reports_,
-                                                 timeline_)};
-  }
-
   // Damage that another thread has just found leaves a sweep with no runs.
   std::unique_ptr<Job> Plan(const Layout::Merge& merge) {
     if (merge.end_run == 0) return nullptr;
@@ -377,10 +309,6 @@ class LsmTree final : public Tree {
     timeline->Add(std::move(event));
     timeline->DropTicks(retention_);
     timeline_ = std::move(timeline);
-  }
-
-  Lookup Shown(const Record& record, Position at) const {
-    return timeline_->Hides(record, at) ? Lookup{} : Lookup{record.value, record.deadline};
   }
 
   uint64_t EndedBytes() const {

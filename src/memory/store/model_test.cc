@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "memory/store/lookup_prefetch.h"
+#include "memory/store/lookup_batch.h"
 #include "memory/store/test_rig.h"
 
 namespace weir::store {
@@ -205,17 +205,25 @@ class Driver {
     const Position at = PickPosition({key, key + '\0'});
     Tree& tree = *RangeOf(key).tree;
     ASSERT_TRUE(tree.Readable(at));
-    LookupPrefetch prefetch(key);
-    for (size_t steps = Below(20); steps > 0; --steps) {
-      prefetch.needs_tree() ? tree.StepPrefetch(prefetch) : prefetch.Step();
+    const auto check = [&](const std::string& asked, Lookup& found) {
+      const bool cold = found.cold != nullptr;
+      Check(cold, [found = std::move(found), expected = model_.Get(asked, at), asked]() mutable {
+        ASSERT_EQ(Answer(std::move(found)).value(), expected) << Printable(asked);
+      });
+    };
+    if (Below(4) == 0) {
+      Lookup found = tree.Get(key, at);
+      return check(key, found);
     }
-    // What the prefetch has found may be out of date by the time that it is used.
+    LookupBatch batch;
+    for (size_t count = 1 + Below(3); count > 0; --count) batch.Add(key);
+    const auto answer = [&](size_t number, Lookup& found) {
+      check(std::string(batch.key(number)), found);
+    };
+    tree.Get(batch, at, answer);
+    // The files may have been replaced by the time that they are searched.
     if (Below(8) == 0) Advance(RangeOf(key), RangeOf(key).flush);
-    Lookup lookup = Below(4) == 0 ? tree.Get(key, at) : tree.Get(prefetch, at);
-    const bool cold = lookup.cold != nullptr;
-    Check(cold, [lookup = std::move(lookup), expected = model_.Get(key, at), key]() mutable {
-      ASSERT_EQ(Answer(std::move(lookup)).value(), expected) << Printable(key);
-    });
+    batch.Finish(answer);
   }
 
   void Scan(Range& range) {

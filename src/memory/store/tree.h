@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <memory>
@@ -107,7 +108,7 @@ class Job {
 
 // An immutable set of a tree's files, with its bounds and retention. It keeps them on disk.
 class FileSet;
-class LookupPrefetch;
+class LookupBatch;
 
 // What a rebuild asks of each set of files.
 struct SalvageQuery {
@@ -199,7 +200,8 @@ class Tree {
  public:
   virtual ~Tree() = default;
 
-  // Adds a value, or a tombstone if there is none. Key and value lie in `block` and are not copied.
+  // Adds a value, or a tombstone if there is none. Key and value lie in `block`, the value at most
+  // 255 bytes behind the key, and are not copied.
   // Versions never fall; of two equal versions of a key the later insert counts.
   // If the value has a deadline, that lies right behind it, as a varint.
   virtual void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
@@ -220,10 +222,9 @@ class Tree {
 
   // The newest version up to `at`. All unflushed memtables together cost one probe.
   virtual Lookup Get(std::string_view key, Position at) = 0;
-  // The same for the key of a prefetch, which must outlast the value too.
-  virtual Lookup Get(LookupPrefetch& prefetch, Position at) = 0;
-  // For a Get() that will follow: a step of its prefetch that LookupPrefetch::needs_tree().
-  virtual void StepPrefetch(LookupPrefetch& prefetch) = 0;
+  // The same for the keys that were last added to the batch. See there.
+  virtual void Get(LookupBatch& batch, Position at,
+                   absl::FunctionRef<void(size_t number, Lookup& found)> answer) = 0;
   virtual std::unique_ptr<PageReader> Scan(const PageQuery& query) = 0;
 
   // Ends the active memtable, if it holds anything. Only between versions.

@@ -6,7 +6,7 @@
 
 #include "memory/store/file_set.h"
 #include "memory/store/ledger_rig.h"
-#include "memory/store/lookup_prefetch.h"
+#include "memory/store/lookup_batch.h"
 
 namespace weir::store {
 namespace {
@@ -43,12 +43,25 @@ class SmallTreeTest : public TreeTest {
   SmallTreeTest() : TreeTest({.file_size = 64 * kKiB, .run_count_max = 6}, 512 * kKiB) {}
 };
 
-TEST_F(TreeTest, ALookupSeesAWriteThatCameAfterItsPrefetch) {
-  Put("other", "value");
-  LookupPrefetch prefetch("key");
-  while (prefetch.needs_tree()) tree_->StepPrefetch(prefetch);
-  Put("key", "new");
-  EXPECT_EQ(tree_->Get(prefetch, kNewest).value, "new");
+TEST_F(TreeTest, ABatchReadsEachKeyAsItWasWhenTheTreeGotIt) {
+  Put("flushed", "old");
+  Flush(*tree_);
+  Put("unflushed", "old");
+  LookupBatch batch;
+  std::map<size_t, std::string> values;
+  const auto answer = [&](size_t number, Lookup& found) {
+    values[number] = found.value.value_or("none");
+  };
+  for (int round = 0; round < 2; ++round) {
+    for (const char* key : {"flushed", "unflushed", "absent"}) batch.Add(key);
+    tree_->Get(batch, kNewest, answer);
+    for (const char* key : {"flushed", "unflushed", "absent"}) Put(key, std::to_string(round));
+    Flush(*tree_);
+  }
+  batch.Finish(answer);
+  const std::map<size_t, std::string> expected = {{0, "old"}, {1, "old"}, {2, "none"},
+                                                  {3, "0"},   {4, "0"},   {5, "0"}};
+  EXPECT_EQ(values, expected);
 }
 
 TEST_F(TreeTest, TwentyMemtablesCostOneProbe) {

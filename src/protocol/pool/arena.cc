@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 #include <new>
+#include <optional>
 
 #include "common/base/check.h"
 #include "common/io/disk/disk.h"
@@ -17,6 +18,34 @@ namespace {
 constexpr std::align_val_t kAlignment{io::kSectorSize};
 constexpr int kPoison = 0xdd;
 
+class IndexMemory final : public std::pmr::memory_resource {
+ public:
+  explicit IndexMemory(WarmMemory& warm) : warm_(warm) {}
+
+ private:
+  // 0 if whole pages would waste too much.
+  static size_t PagedSize(size_t size) {
+    const size_t paged = io::RoundUpToSector(size);
+    return paged - size <= size / 8 ? paged : 0;
+  }
+
+  void* do_allocate(size_t size, size_t alignment) override {
+    if (PagedSize(size) == 0) return std::pmr::new_delete_resource()->allocate(size, alignment);
+    const std::span<char> pages = warm_.TakeCeded(PagedSize(size));
+    WEIR_CHECK(!pages.empty());
+    return pages.data();
+  }
+
+  void do_deallocate(void* start, size_t size, size_t alignment) override {
+    if (PagedSize(size) > 0) return warm_.GiveCeded({static_cast<char*>(start), PagedSize(size)});
+    std::pmr::new_delete_resource()->deallocate(start, size, alignment);
+  }
+
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+  WarmMemory& warm_;
+};
+
 // Keeps the accounts. The memory comes from WarmMemory or, without prefaulting, from the heap.
 class BudgetedArena final : public Arena {
  public:
@@ -25,7 +54,9 @@ class BudgetedArena final : public Arena {
     AccountOf(Use::kLog).budget = options.log_budget;
     AccountOf(Use::kLog).overdraft_max = options.log_overdraft_max;
     AccountOf(Use::kFiles).budget = options.budget - options.log_budget;
-    if (options.prefault) warm_ = std::make_unique<WarmMemory>(options.budget);
+    if (!options.prefault) return;
+    warm_ = std::make_unique<WarmMemory>(options.budget);
+    index_memory_.emplace(*warm_);
   }
 
   Block AllocateUpTo(size_t limit, size_t size, Use use) override {
@@ -50,6 +81,10 @@ class BudgetedArena final : public Arena {
   }
   size_t heap_bytes(Use use) const override {
     return accounts_[static_cast<size_t>(use)].heap_bytes;
+  }
+
+  std::pmr::memory_resource* index_memory() override {
+    return index_memory_ ? &*index_memory_ : std::pmr::new_delete_resource();
   }
 
   size_t used(Use use) const override {
@@ -120,6 +155,7 @@ class BudgetedArena final : public Arena {
   const bool poison_;
   std::array<Account, 2> accounts_;
   std::unique_ptr<WarmMemory> warm_;
+  std::optional<IndexMemory> index_memory_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <memory_resource>
 #include <span>
 
 #include "common/base/types.h"
@@ -42,6 +43,9 @@ class Arena {
   // room for it. The arena keeps that much less free memory resident.
   virtual void CountHeap(Use use, int64_t change) = 0;
   virtual size_t heap_bytes(Use use) const = 0;
+  // For what is counted so and is read at random. Pieces of about whole pages come from the pool's
+  // huge pages, where a cache miss costs a third. It never refuses.
+  virtual std::pmr::memory_resource* index_memory() = 0;
 
   // In blocks.
   virtual size_t used(Use use) const = 0;

@@ -138,6 +138,26 @@ TEST(PrefaultedArena, FreeMemoryGivesWayToTheHeap) {
   }));
 }
 
+TEST(PrefaultedArena, IndexesOfAnySizeOverlapNeitherEachOtherNorBlocks) {
+  const auto arena = Arena::Create({.prefault = true});
+  std::mt19937_64 random(1);
+  std::vector<std::optional<std::pmr::string>> indexes(64);
+  std::vector<Block> blocks(indexes.size());
+  for (size_t round = 0; round < 2000; ++round) {
+    const size_t place = random() % indexes.size();
+    const auto own = static_cast<char>(place);
+    if (indexes[place]) {
+      ASSERT_EQ(indexes[place]->find_first_not_of(own), std::string::npos);
+      ASSERT_EQ(std::ranges::count(*blocks[place], own), std::ssize(*blocks[place]));
+    }
+    indexes[place].emplace(random() % (256 * kKiB), own, arena->index_memory());
+    blocks[place] = arena->Allocate(1 + random() % (64 * kKiB), kFiles);
+    std::ranges::fill(*blocks[place], own);
+  }
+  blocks.clear();
+  EXPECT_EQ(arena->used(kFiles), 0);
+}
+
 TEST(PrefaultedArena, PoisonsFreedBlocks) {
   const auto arena = Arena::Create({.prefault = true, .poison = true});
   Block block = arena->Allocate(4096, kFiles);

@@ -10,7 +10,16 @@ size_t OrderOf(size_t size) { return std::countr_zero(size); }
 
 }  // namespace
 
-void FreeList::Put(std::span<char> block) {
+void FreeList::Put(std::span<char> bytes) {
+  while (!bytes.empty()) {
+    const size_t alignment = size_t{1} << OrderOf(reinterpret_cast<uintptr_t>(bytes.data()));
+    const size_t size = std::min(alignment, std::bit_floor(bytes.size()));
+    PutBlock(bytes.first(size));
+    bytes = bytes.subspan(size);
+  }
+}
+
+void FreeList::PutBlock(std::span<char> block) {
   bytes_ += block.size();
   char* start = block.data();
   for (size_t size = block.size();; size *= 2) {
@@ -25,13 +34,10 @@ void FreeList::Put(std::span<char> block) {
 }
 
 std::span<char> FreeList::Take(size_t size) {
-  for (size_t order = OrderOf(size); order < kOrderCount; ++order) {
+  for (size_t order = OrderOf(std::bit_ceil(size)); order < kOrderCount; ++order) {
     if (blocks_[order].empty()) continue;
     const std::span<char> found = Pop(order);
-    for (size_t rest = size; rest < found.size(); rest *= 2) {
-      blocks_[OrderOf(rest)].insert(found.data() + rest);
-      bytes_ += rest;
-    }
+    Put(found.subspan(size));
     return found.first(size);
   }
   return {};

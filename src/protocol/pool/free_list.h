@@ -12,9 +12,9 @@ namespace weir::pool {
 // touches them, so they need not be resident. Not thread-safe.
 class FreeList {
  public:
-  // Adds a block, and joins it with its free neighbours.
-  void Put(std::span<char> block);
-  // Cuts a block from the smallest free one that is large enough. Empty if there is none.
+  // Adds the bytes as few blocks, and joins those with their free neighbours.
+  void Put(std::span<char> bytes);
+  // Cuts that much from the start of the smallest block that has it. Empty if there is none.
   std::span<char> Take(size_t size);
   // Removes the largest block that is smaller than `size`. Empty if there is none.
   std::span<char> TakeSmallerThan(size_t size);
@@ -26,6 +26,7 @@ class FreeList {
  private:
   static constexpr size_t kOrderCount = 48;
 
+  void PutBlock(std::span<char> block);
   std::span<char> Pop(size_t order);
 
   // By the logarithm of their size. Taking the lowest address first keeps live blocks together.

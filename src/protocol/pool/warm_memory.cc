@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "common/base/clock.h"
@@ -40,15 +41,21 @@ WarmMemory::~WarmMemory() {
   }
 }
 
-std::span<char> WarmMemory::Take(size_t size) {
+std::span<char> WarmMemory::Take(size_t size) { return TakePages(size, size); }
+void WarmMemory::Give(std::span<char> block) { GivePages(block, block.size()); }
+std::span<char> WarmMemory::TakeCeded(size_t size) { return TakePages(size, 0); }
+void WarmMemory::GiveCeded(std::span<char> pages) { GivePages(pages, 0); }
+
+std::span<char> WarmMemory::TakePages(size_t size, size_t counted) {
   Lock lock(mutex_);
   std::span<char> block = warm_.Take(size);
   if (block.empty()) {
     block = TakeCold(size);
-    cold_bytes.Add(block.size());
+    if (block.empty()) return block;
+    cold_bytes.Add(size);
   }
-  taken_ += block.size();
-  demand_ += block.size();
+  taken_ += counted;
+  demand_ += size;
   // The slack makes one wake-up serve many allocations.
   const bool wake = Reserve() < ReserveWanted() / 4 * 3 || OverBudget();
   lock.unlock();
@@ -57,11 +64,11 @@ std::span<char> WarmMemory::Take(size_t size) {
   return block;
 }
 
-void WarmMemory::Give(std::span<char> block) {
-  ASAN_POISON_MEMORY_REGION(block.data(), block.size());
+void WarmMemory::GivePages(std::span<char> pages, size_t counted) {
+  ASAN_POISON_MEMORY_REGION(pages.data(), pages.size());
   const Lock lock(mutex_);
-  taken_ -= block.size();
-  warm_.Put(block);
+  taken_ -= counted;
+  warm_.Put(pages);
 }
 
 void WarmMemory::Cede(int64_t change) {
@@ -117,7 +124,7 @@ void WarmMemory::Cool(Lock& lock) {
 std::span<char> WarmMemory::TakeCold(size_t size) {
   if (const std::span<char> block = cold_.Take(size); !block.empty()) return block;
   // A free list's blocks are aligned to their size.
-  const size_t block_size = std::max(size, kMappingSizeMin);
+  const size_t block_size = std::max(std::bit_ceil(size), kMappingSizeMin);
   Mapping mapping(block_size, block_size);
   if (mapping.bytes().empty()) return {};
   cold_.Put(mapping.bytes());

@@ -30,10 +30,16 @@ class WarmMemory {
   void Give(std::span<char> block);
   // Leaves that much more of the budget to others, or less.
   void Cede(int64_t change);
+  // Like the first two, for any number of pages out of what is ceded.
+  std::span<char> TakeCeded(size_t size);
+  void GiveCeded(std::span<char> pages);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  // Both are for whole pages, of which `counted` bytes go into `taken_`.
+  std::span<char> TakePages(size_t size, size_t counted);
+  void GivePages(std::span<char> pages, size_t counted);
   void Tend();
   void FollowDemand();
   bool Warm(Lock& lock);

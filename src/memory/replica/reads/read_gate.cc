@@ -46,14 +46,15 @@ ReadGate::Pass ReadGate::TryPass(const Read& read) {
   return {*this, read.cost};
 }
 
-void ReadGate::Wait(const Read& read, Begin begin) {
+void ReadGate::Wait(const Read& read, Begin begin, Refuse refuse) {
   const size_t size = kRequestOverhead + read.request_size;
   const auto [known, is_new] = lines_.try_emplace(NameOf(read));
   if (is_new) known->second = turns_.insert(turns_.end(), Line{known->first});
   std::deque<Waiting>& reads = known->second->reads;
-  if (reads.size() >= kModestLineLength && !large_waiting_.HasRoom(size)) return Refuse(read.to);
+  if (reads.size() >= kModestLineLength && !large_waiting_.HasRoom(size))
+    return Fail(read.to, refuse);
   delayed.Add();
-  reads.push_back({read, std::move(begin), loop_.now(), {large_waiting_, size}});
+  reads.push_back({read, std::move(begin), std::move(refuse), loop_.now(), {large_waiting_, size}});
   timer_.Within(is_new ? 0us : kPollPeriod);
 }
 
@@ -73,9 +74,9 @@ size_t ReadGate::Unsent() {
   return unsent_;
 }
 
-bool ReadGate::RefuseIfFull(rpc::ReplyTo to) {
-  if (Unsent() < working_.size()) return false;
-  Refuse(to);
+bool ReadGate::Refuses(rpc::ReplyTo to) {
+  if (server_.unsent(to) <= kBackedUpSize || Unsent() < working_.size()) return false;
+  refused.Add();
   return true;
 }
 
@@ -93,9 +94,9 @@ void ReadGate::OnEnded(const Pass& pass) {
   if (!turns_.empty()) timer_.Within(0ns);
 }
 
-void ReadGate::Refuse(rpc::ReplyTo to) {
+void ReadGate::Fail(rpc::ReplyTo to, Refuse& refuse) {
   refused.Add();
-  server_.Fail(to, rpc::Code::kBusy, "too many large reads wait for a memory node");
+  refuse ? refuse(kRefused) : server_.Fail(to, rpc::Code::kBusy, kRefused);
 }
 
 // A line that has had its turn goes to the back, and so comes up again in this loop.
@@ -106,7 +107,7 @@ void ReadGate::Review() {
     std::deque<Waiting>& reads = line->reads;
     if (!server_.IsOpen(reads.front().read.to)) reads.clear();
     for (; !reads.empty() && loop_.now() - reads.front().since >= kPatience; reads.pop_front()) {
-      Refuse(reads.front().read.to);
+      Fail(reads.front().read.to, reads.front().refuse);
     }
     std::optional<Waiting> first;
     if (!reads.empty()) {

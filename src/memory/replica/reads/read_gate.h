@@ -52,6 +52,9 @@ class ReadGate {
     bool for_write = false;
   };
   using Begin = absl::AnyInvocable<void(Pass)>;
+  using Refuse = absl::AnyInvocable<void(std::string_view detail)>;
+
+  static constexpr std::string_view kRefused = "too many large reads wait for a memory node";
 
   // The gate must outlive its passes and charges.
   ReadGate(io::Loop& loop, rpc::Server& server, size_t memory_size);
@@ -59,20 +62,27 @@ class ReadGate {
   // Empty if the read would have to wait.
   Pass TryPass(const Read& read);
   // Calls `begin` in a later turn, unless the read fails or its connection closes.
-  void Wait(const Read& read, Begin begin);
+  // `refuse` fails a read that is not all of its call.
+  void Wait(const Read& read, Begin begin, Refuse refuse = nullptr);
   // How long the first in the read's line has waited.
   Duration delay(const Read& read) const;
 
   // For a small read that waits for the disk. Empty if too many do.
   Quota::Charge ChargeSmall(size_t request_size, bool for_write);
 
-  // Fails the read instead if its connection is backed up, and replies fill the lane's share.
+  // Whether a reply must not be sent, as its connection is backed up and replies fill the lane's
+  // share. That counts as a refusal.
+  bool Refuses(rpc::ReplyTo to);
+  // Counts what `send` adds to that connection.
+  void Send(rpc::ReplyTo to, auto send) {
+    const size_t before = server_.unsent(to);
+    send();
+    unsent_ += server_.unsent(to) - before;
+  }
   template <class Message>
   void Reply(rpc::ReplyTo to, const Message& reply) {
-    const size_t before = server_.unsent(to);
-    if (before > kBackedUpSize && RefuseIfFull(to)) return;
-    server_.Reply(to, reply);
-    unsent_ += server_.unsent(to) - before;
+    if (Refuses(to)) return server_.Fail(to, rpc::Code::kBusy, kRefused);
+    Send(to, [&] { server_.Reply(to, reply); });
   }
 
  private:
@@ -83,6 +93,7 @@ class ReadGate {
   struct Waiting {
     Read read;
     Begin begin;
+    Refuse refuse;
     Instant since;
     Quota::Charge memory;
   };
@@ -93,11 +104,10 @@ class ReadGate {
 
   static LineName NameOf(const Read& read);
   size_t Unsent();
-  bool RefuseIfFull(rpc::ReplyTo to);
   bool HasMemory(const Read& read);
   bool HasLittleAhead(rpc::ReplyTo to) const;
   void OnEnded(const Pass& pass);
-  void Refuse(rpc::ReplyTo to);
+  void Fail(rpc::ReplyTo to, Refuse& refuse);
   void Review();
 
   io::Loop& loop_;

@@ -14,7 +14,7 @@ using wire::Shortage;
 
 constexpr auto kLog = pool::Arena::Use::kLog;
 constexpr size_t kSegmentCountMax = 64;
-constexpr size_t kPrefetchedSizeMax = 512 * kKiB;
+constexpr size_t kPrefetchedSizeMax = 4 * kKiB;
 // Puts are paced from the first share of the budget on, and end at the second. The rest is kept
 // for erasures, and records that are logged already may take a little more than all.
 constexpr double kPacedPressure = 0.65;
@@ -139,7 +139,7 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
     const bool moved_on = written_number_ > segments_.front().number;
     const pool::Region& region = *segments_.front().region;
     const size_t filled = region.filled;
-    // Parsing would miss the cache for each write in turn, as it leaps over the values.
+    // Short records would each miss the cache in turn.
     Prefetch(region.block->data(), std::min(filled - drained_, kPrefetchedSizeMax), drained_);
     if (filled > drained_) take({region.block->data() + drained_, filled - drained_}, region.block);
     drained_ = filled;

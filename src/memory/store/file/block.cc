@@ -14,7 +14,6 @@ constexpr size_t kRestartInterval = 1 << kRestartShift;
 constexpr size_t kRestartSize = 2 * sizeof(uint16_t);
 constexpr size_t kPlainRestartSize = sizeof(uint16_t);
 constexpr size_t kHeadSizeMax = 5 * kVarintSizeMax;  // Without the key.
-constexpr size_t kUsualTrailerSize = 4 * kCacheLineSize;
 constexpr size_t kWriteAhead = 2 * kKiB;
 
 uint64_t Checksum(std::string_view bytes, uint64_t seed) {
@@ -63,16 +62,11 @@ char* PutHead(const Record& record, size_t shared_size, char* out) {
 }  // namespace
 
 BlockView::BlockView(std::string_view bytes) : data_(bytes.data()) {
-  PrefetchTrailer(bytes);
   const Footer footer(bytes);
   count_ = footer.count;
   restart_shift_ = footer.plain ? 0 : kRestartShift;
   tags_ = data_ + bytes.size() - kFooterSize - count_;
   restarts_ = tags_ - footer.restarts_size();
-}
-
-void BlockView::PrefetchTrailer(std::string_view bytes) {
-  PrefetchHead(bytes.substr(bytes.size() - std::min(bytes.size(), kUsualTrailerSize)));
 }
 
 BlockView::Place BlockView::Restart(size_t number) const {
@@ -85,10 +79,10 @@ size_t BlockView::NextMatch(uint64_t hash, size_t slot) const {
   return std::string_view(tags_, count_).find(static_cast<char>(Tag(hash)), slot);
 }
 
-bool BlockView::PrefetchHeadsFor(uint64_t hash) const {
+bool BlockView::PrefetchHeadsFor(uint64_t hash, PrefetchBurst& burst) const {
   if (count_ <= kRestartInterval && !plain()) return false;
   const size_t slot = NextMatch(hash, 0);
-  if (slot < count_) Prefetch(Restart(slot >> restart_shift_).head, kUsualTrailerSize);
+  if (slot < count_) burst.Add(Restart(slot >> restart_shift_).head, kUsualTrailerSize);
   return slot < count_;
 }
 

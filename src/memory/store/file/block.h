@@ -9,6 +9,7 @@
 
 #include <vector>
 
+#include "common/base/prefetch_burst.h"
 #include "common/base/rows.h"
 #include "memory/store/key_buffer.h"
 
@@ -23,9 +24,11 @@ class BlockView {
   explicit BlockView(std::string_view bytes);
 
   // With values of a usual size, that covers the heads.
-  static void PrefetchTrailer(std::string_view bytes);
+  static std::string_view TrailerOf(std::string_view bytes) {
+    return bytes.substr(bytes.size() - std::min(bytes.size(), kUsualTrailerSize));
+  }
   // The heads that Find() will pass. False if they came with the trailer.
-  bool PrefetchHeadsFor(uint64_t hash) const;
+  bool PrefetchHeadsFor(uint64_t hash, PrefetchBurst& burst) const;
 
   size_t count() const { return count_; }
 
@@ -35,6 +38,8 @@ class BlockView {
  private:
   friend class BlockCursor;
   friend bool VerifyBlock(std::string_view bytes, uint64_t seed);
+
+  static constexpr size_t kUsualTrailerSize = 4 * kCacheLineSize;
 
   // Where a record's two parts lie.
   struct Place {

@@ -17,7 +17,9 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
   if (pin_.get() != &extent.chunk) pin_ = extent.chunk.TryPin();
   if (pin_) {
     if (access_ <= Access::kBlocking) pin_->Touch();
-    view = BlockView({pin_->data() + extent.offset, extent.size});
+    const std::string_view bytes(pin_->data() + extent.offset, extent.size);
+    PrefetchHead(BlockView::TrailerOf(bytes));
+    view = BlockView(bytes);
     return absl::OkStatus();
   }
   if (buffered_ != &extent.chunk || extent.offset < begin_ || extent.offset + extent.size > end_) {
@@ -44,7 +46,7 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
 void BlockReader::PrefetchTrailer(const SortedFile& file, size_t block) const {
   if (!pin_ || block < pin_->first_block || block >= pin_->end_block) return;
   const SortedFile::Extent extent = file.ExtentOf(block);
-  BlockView::PrefetchTrailer({pin_->data() + extent.offset, extent.size});
+  PrefetchHead(BlockView::TrailerOf({pin_->data() + extent.offset, extent.size}));
 }
 
 std::optional<io::ReadRequest> BlockReader::RequestMissed() {

@@ -2,16 +2,16 @@
 
 namespace weir::store {
 
-bool BlockSearch::Step(std::string_view key) {
+bool BlockSearch::Step(std::string_view key, PrefetchBurst& burst) {
   switch (stage_) {
     case Stage::kFile:
-      search_ = file_->BeginSearch(key);
+      search_ = file_->BeginSearch(key, burst);
       stage_ = Stage::kIndex;
       return true;
     case Stage::kIndex:
-      if (file_->StepSearch(search_)) return true;
+      if (file_->StepSearch(search_, burst)) return true;
       block_ = file_->BlockFor(key, UINT64_MAX, search_);
-      PrefetchObject(file_->ChunkOf(block_));
+      burst.Add(&file_->ChunkOf(block_), sizeof(Chunk));
       stage_ = Stage::kChunk;
       return true;
     case Stage::kChunk: {
@@ -20,7 +20,7 @@ bool BlockSearch::Step(std::string_view key) {
       pin_ = extent.chunk.TryPin();
       if (!pin_) return false;
       bytes_ = {pin_->data() + extent.offset, extent.size};
-      BlockView::PrefetchTrailer(bytes_);
+      burst.Add(BlockView::TrailerOf(bytes_));
       return true;
     }
     default:

@@ -8,10 +8,12 @@ namespace weir::store {
 // misses of several searches overlap. Every call takes the same key. The file must outlive it.
 class BlockSearch {
  public:
-  explicit BlockSearch(const SortedFile& file) : file_(&file) { Prefetch(&file, kHotSize); }
+  BlockSearch(const SortedFile& file, PrefetchBurst& burst) : file_(&file) {
+    burst.Add(&file, kHotSize);
+  }
 
   // False once it has no more to fetch.
-  bool Step(std::string_view key);
+  bool Step(std::string_view key, PrefetchBurst& burst);
   // SortedFile::BlockFor(), after any number of steps.
   size_t Finish(std::string_view key, Position at) const {
     return at == UINT64_MAX && stage_ >= Stage::kChunk ? block_ : file_->BlockFor(key, at);
@@ -26,7 +28,7 @@ class BlockSearch {
   Chunk::Pin TakePin() { return std::move(pin_); }
 
  private:
-  static constexpr size_t kHotSize = 272;  // Of a SortedFile: its filter, index and chunks.
+  static constexpr size_t kHotSize = 320;  // Of a SortedFile: its filter, index and chunks.
 
   // What the last step has asked for.
   enum class Stage : uint8_t { kFile, kIndex, kChunk, kTrailer };

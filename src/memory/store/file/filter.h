@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <memory_resource>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -42,7 +43,8 @@ class Filter {
     }
   }
   // Requires one or more whole lines.
-  explicit Filter(std::string_view bytes) : lines_(bytes.size() / sizeof(Line)) {
+  Filter(std::string_view bytes, std::pmr::memory_resource* memory)
+      : lines_(bytes.size() / sizeof(Line), memory) {
     std::memcpy(lines_.data(), bytes.data(), bytes.size());
   }
 
@@ -71,7 +73,7 @@ class Filter {
   static uint64_t Picks(uint64_t hash) { return (hash * 0x9e3779b97f4a7c15) >> 16; }
   size_t LineOf(uint64_t hash) const { return LineOf(hash, lines_.size()); }
 
-  std::vector<Line> lines_;
+  std::pmr::vector<Line> lines_;
 };
 
 }  // namespace weir::store

@@ -20,7 +20,11 @@ class Folder {
  public:
   Folder(io::Disk& disk, pool::Arena& arena, io::Executor& background,
          const Engine::Options& options)
-      : disk(disk), options(options), cache(arena), background_tasks(background) {}
+      : disk(disk),
+        options(options),
+        index_memory(arena.index_memory()),
+        cache(arena),
+        background_tasks(background) {}
 
   // From now on no file is removed.
   void Close();
@@ -29,6 +33,7 @@ class Folder {
 
   io::Disk& disk;
   const Engine::Options options;
+  std::pmr::memory_resource* const index_memory;
   FileCache cache;
   BackgroundTasks background_tasks;
   std::atomic<uint64_t> next_file_id = 1;

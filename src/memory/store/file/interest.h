@@ -8,7 +8,7 @@ namespace weir::store {
 // that gets only a range's hedged reads is not, so it is measured against the node's other trees.
 class Interest {
  public:
-  void CountRead() { ++read_count_; }
+  void CountRead(size_t count = 1) { read_count_ += count; }
   void CountWrite() { ++write_count_; }
 
   void OnFlush(FileCache& cache) {

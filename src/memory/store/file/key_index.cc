@@ -59,26 +59,29 @@ size_t KeyIndex::memory_bytes() const {
 }
 
 KeyIndex::Search KeyIndex::Begin(std::string_view key, bool with_equal) const {
-  PrefetchHead(prefix_);
-  PrefetchObjects(Level(0));
   const uint64_t word = Abbreviate(key.substr(std::min(key.size(), prefix_.size())));
   return {.word = with_equal && !IsPartial(word) ? word + 1 : word, .with_equal = with_equal};
 }
 
-bool KeyIndex::Step(Search& search, const char* beside) const {
+void KeyIndex::PrefetchTop(PrefetchBurst& burst) const {
+  PrefetchLine(prefix_.data());
+  burst.Add(Level(0));
+}
+
+bool KeyIndex::Step(Search& search, const char* beside, PrefetchBurst& burst) const {
   if (search.depth > kLevelCount) return false;
   if (search.depth == kLevelCount) {
-    PrefetchHead(Tail(search.first));
+    burst.Add(Tail(search.first));
     ++search.depth;
     return true;
   }
-  Descend(search, beside);
+  Descend(search, beside, burst);
   if (search.depth < kLevelCount) return true;
   if (!IsPartial(search.word) || search.first == size() || words()[search.first] != search.word) {
     ++search.depth;
     return false;
   }
-  PrefetchLine(&tail_ends_[TailRank(search.first)]);
+  burst.Add(&tail_ends_[TailRank(search.first)]);
   return true;
 }
 
@@ -87,7 +90,8 @@ size_t KeyIndex::Count(std::string_view key, Search search, const char* beside) 
     return order < 0 ? 0 : size();
   }
   key.remove_prefix(prefix_.size());
-  while (search.depth < kLevelCount) Descend(search, beside);
+  for (PrefetchBurst burst; search.depth < kLevelCount; burst.Issue())
+    Descend(search, beside, burst);
   const size_t low = search.first;
   if (key.size() <= kAbbreviatedSize) return low;
 
@@ -105,15 +109,15 @@ std::span<const uint64_t> KeyIndex::StrideOf(const Search& search) const {
   return search.depth == 0 ? rest : rest.first(std::min(kStride, rest.size()));
 }
 
-void KeyIndex::Descend(Search& search, const char* beside) const {
+void KeyIndex::Descend(Search& search, const char* beside, PrefetchBurst& burst) const {
   search.first += CountLess(StrideOf(search), search.word);
   if (++search.depth == kLevelCount) return;
   const size_t stride = search.first;
   search.first *= kStride;
-  PrefetchObjects(StrideOf(search));
+  burst.Add(StrideOf(search));
   if (beside == nullptr || search.depth < kLevelCount - 1) return;
-  PrefetchHead({beside, (kStride + 2) * sizeof(uint32_t)}, search.first * sizeof(uint32_t));
-  if (tail_ends_.size() > size() / 4) Prefetch(tail_counts_.data(), 1, stride * sizeof(uint32_t));
+  burst.Add(beside + search.first * sizeof(uint32_t), (kStride + 2) * sizeof(uint32_t));
+  if (tail_ends_.size() > size() / 4) burst.Add(tail_counts_.data() + stride);
 }
 
 size_t KeyIndex::TailRank(size_t index) const {

@@ -2,10 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <memory_resource>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "common/base/prefetch_burst.h"
 
 namespace weir::store {
 
@@ -14,6 +17,9 @@ namespace weir::store {
 class KeyIndex {
  public:
   KeyIndex() = default;
+  // Whatever is assigned to it is kept in that memory.
+  explicit KeyIndex(std::pmr::memory_resource* memory)
+      : levels_(memory), tail_counts_(memory), tail_ends_(memory), tails_(memory) {}
   // The keys never fall, and come to less than 4 GiB.
   explicit KeyIndex(std::span<const std::string_view> keys);
 
@@ -28,10 +34,11 @@ class KeyIndex {
   size_t CountBelow(std::string_view key) const { return Count(key, Begin(key, false)); }
   size_t CountUpTo(std::string_view key) const { return Count(key, Begin(key, true)); }
 
-  // Both start to fetch what the next step needs. `beside` has 4 bytes for each key, if it is
-  // given, and those near the result are fetched too. False if there is no more to fetch.
   Search Begin(std::string_view key, bool with_equal) const;
-  bool Step(Search& search, const char* beside) const;
+  // Both fetch what the next step needs. `beside` has 4 bytes for each key, if it is given, and
+  // those near the result are fetched too. False if there is no more to fetch.
+  void PrefetchTop(PrefetchBurst& burst) const;
+  bool Step(Search& search, const char* beside, PrefetchBurst& burst) const;
   // After any number of steps.
   size_t Count(std::string_view key, Search search, const char* beside = nullptr) const;
 
@@ -43,7 +50,7 @@ class KeyIndex {
   static constexpr size_t kStride = 16;
   static constexpr size_t kLevelCount = 3;
 
-  void Descend(Search& search, const char* beside) const;
+  void Descend(Search& search, const char* beside, PrefetchBurst& burst) const;
   std::span<const uint64_t> Level(size_t depth) const {
     return {levels_.data() + level_starts_[depth], levels_.data() + level_starts_[depth + 1]};
   }
@@ -55,12 +62,12 @@ class KeyIndex {
   std::string prefix_;
   // The last level has each key's abbreviation, after the prefix. Each other has the last word of
   // every whole stride of the next.
-  std::vector<uint64_t> levels_;
+  std::pmr::vector<uint64_t> levels_;
   std::array<uint32_t, kLevelCount + 1> level_starts_ = {};
   // Only keys with partial words have tails. How many do before each stride; empty if none does.
-  std::vector<uint32_t> tail_counts_;
-  std::vector<uint32_t> tail_ends_;
-  std::string tails_;
+  std::pmr::vector<uint32_t> tail_counts_;
+  std::pmr::vector<uint32_t> tail_ends_;
+  std::pmr::string tails_;
 };
 
 }  // namespace weir::store

@@ -47,7 +47,7 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
     return absl::FailedPreconditionError(fmt::format(
         "{} has a section that this Weir cannot read: use a newer release", stored->name()));
   }
-  auto file = std::make_unique<SortedFile>(ref, meta);
+  auto file = std::make_unique<SortedFile>(ref, meta, stored->folder().index_memory);
   file->ref_.id = stored->id();
   if (!file->IndexBlocks(meta.blocks)) return stored->Damaged("its index is malformed");
   for (const std::string_view section : meta.sections) {
@@ -66,10 +66,12 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
 
 FilePtr SortedFile::StandIn(std::unique_ptr<StoredFile> stored, const FileRef& ref) {
   const std::string passes_all(kCacheLineSize, '\xff');
-  auto file = std::make_unique<SortedFile>(ref, FileMeta{.first_key = ref.first_key,
-                                                         .last_key = ref.last_key,
-                                                         .stats = {.record_bytes = ref.data_size},
-                                                         .filter = passes_all});
+  auto file = std::make_unique<SortedFile>(ref,
+                                           FileMeta{.first_key = ref.first_key,
+                                                    .last_key = ref.last_key,
+                                                    .stats = {.record_bytes = ref.data_size},
+                                                    .filter = passes_all},
+                                           stored->folder().index_memory);
   file->stands_in_ = true;
   file->ref_.id = stored->id();
   file->separators_ = KeyIndex(std::vector<std::string_view>());
@@ -81,8 +83,13 @@ FilePtr SortedFile::StandIn(std::unique_ptr<StoredFile> stored, const FileRef& r
   return folder.background_tasks.Share(std::move(file));
 }
 
-SortedFile::SortedFile(FileRef ref, const FileMeta& meta)
-    : filter_(meta.filter), stats_(meta.stats), salt_(meta.salt), ref_(std::move(ref)) {
+SortedFile::SortedFile(FileRef ref, const FileMeta& meta, std::pmr::memory_resource* index_memory)
+    : filter_(meta.filter, index_memory),
+      separators_(index_memory),
+      places_(index_memory),
+      stats_(meta.stats),
+      salt_(meta.salt),
+      ref_(std::move(ref)) {
   ref_.first_key = meta.first_key;
   ref_.last_key = meta.last_key;
 }

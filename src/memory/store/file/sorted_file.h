@@ -34,7 +34,7 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   // two, in one block that cannot be read.
   static FilePtr StandIn(std::unique_ptr<StoredFile> stored, const FileRef& ref);
 
-  SortedFile(FileRef ref, const FileMeta& meta);
+  SortedFile(FileRef ref, const FileMeta& meta, std::pmr::memory_resource* index_memory);
   ~SortedFile();
 
   // False only if it has no version of the key. Far more exact than the filter with `hash` alone.
@@ -43,12 +43,15 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   }
   // The only block that can hold the key's newest version up to `at`.
   size_t BlockFor(std::string_view key, Position at) const {
-    return BlockFor(key, at, BeginSearch(key));
+    return BlockFor(key, at, separators_.Begin(key, true));
   }
   // The same in steps, as in KeyIndex.
-  KeyIndex::Search BeginSearch(std::string_view key) const { return separators_.Begin(key, true); }
-  bool StepSearch(KeyIndex::Search& search) const {
-    return separators_.Step(search, reinterpret_cast<const char*>(places_.data()));
+  KeyIndex::Search BeginSearch(std::string_view key, PrefetchBurst& burst) const {
+    separators_.PrefetchTop(burst);
+    return separators_.Begin(key, true);
+  }
+  bool StepSearch(KeyIndex::Search& search, PrefetchBurst& burst) const {
+    return separators_.Step(search, reinterpret_cast<const char*>(places_.data()), burst);
   }
   size_t BlockFor(std::string_view key, Position at, const KeyIndex::Search& search) const;
   // No later block holds a key below this one.
@@ -105,7 +108,7 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
 
   Filter filter_;
   KeyIndex separators_;  // Of all blocks but the first.
-  std::vector<Place> places_;
+  std::pmr::vector<Place> places_;
   std::vector<Continuation> continuations_;
   mutable std::vector<Chunk> chunks_;
   FileStats stats_;

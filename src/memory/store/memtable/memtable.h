@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <memory_resource>
 #include <vector>
 
 #include "common/base/codec.h"
@@ -25,22 +26,22 @@ struct Entry {
   std::string_view key() const { return {key_data, key_size}; }
   std::optional<std::string_view> value() const {
     if (value_size == kTombstone) return std::nullopt;
-    return std::string_view(value_data, value_size);
+    return std::string_view(key_data + key_size + value_gap, value_size);
   }
   Record record() const {
-    return {key(), value(), version, has_deadline ? DeadlineBehind({value_data, value_size}) : 0};
+    return {key(), value(), version, has_deadline ? DeadlineBehind(*value()) : 0};
   }
-  void Prefetch() const {
-    PrefetchHead(key());
-    if (value_size != kTombstone) PrefetchHead({value_data, value_size});
+  // From the key to the value's end.
+  std::string_view bytes() const {
+    return {key_data, key_size + (value_size != kTombstone ? value_gap + size_t{value_size} : 0)};
   }
 
   const char* key_data;
-  const char* value_data;
   Position version;
-  uint16_t key_size;
-  bool has_deadline;
   uint32_t value_size;
+  uint16_t key_size;
+  uint8_t value_gap;  // From the key's end to the value.
+  bool has_deadline;
   // Only the MemtableIndex uses these, and it sets them later than the rest.
   uint32_t previous;
   uint32_t skip;
@@ -48,12 +49,17 @@ struct Entry {
 
 inline constexpr size_t kSheetSize = 128;
 
-// Entries are allocated a sheet at a time.
-struct Sheet {
+// Entries are allocated a sheet at a time. None crosses a cache line.
+struct alignas(kCacheLineSize) Sheet {
+  // NOLINTNEXTLINE(modernize-use-equals-default): that would let a vector clear it.
+  Sheet() {}
+
   std::array<Entry, kSheetSize> entries;
+  std::array<uint64_t, kSheetSize> words;  // Of the keys, past what all had shared until then.
   std::array<uint32_t, kSheetSize> group_tags;
   Sheet* next;
 };
+static_assert(kCacheLineSize % sizeof(Entry) == 0);
 
 inline uint32_t GroupTag(uint64_t group_hash) { return group_hash >> 32; }
 
@@ -64,10 +70,10 @@ struct ScanIndexes;
 class Memtable {
  public:
   // It keeps its part of `heap_bytes` up to date.
-  explicit Memtable(std::atomic<uint64_t>& heap_bytes);
+  Memtable(std::pmr::memory_resource* memory, std::atomic<uint64_t>& heap_bytes);
   ~Memtable();
 
-  // `hash` is the key's.
+  // `hash` is the key's. A value lies a few bytes behind its key.
   Entry& Append(const Record& record, uint64_t hash, const pool::Block& block);
 
   size_t count() const { return count_; }
@@ -84,19 +90,48 @@ class Memtable {
   }
   // How many leading bytes all keys share.
   size_t prefix_size() const { return prefix_.size(); }
+  // Visits, in order, each key's abbreviation past that prefix. It touches no entry.
+  template <class Visit>
+  void VisitWords(Visit visit) const {
+    size_t number = 0;
+    for (const Prefix& earlier : earlier_prefixes_) {
+      const std::string_view lost = (*this)[0].key().substr(0, earlier.size).substr(prefix_size());
+      for (; number < earlier.end; ++number) visit(Prepended(lost, WordOf(number)));
+    }
+    for (; number < count_; ++number) visit(WordOf(number));
+  }
   // Requires an entry.
   const Sheet& first_sheet() const { return *first_sheet_; }
   ScanIndexes& scan_indexes() const { return *scan_indexes_; }
 
  private:
+  struct Prefix {
+    size_t size;
+    size_t end;  // The first entry that did not share it.
+  };
+
+  // The abbreviation of a string that has these bytes before that one's.
+  static uint64_t Prepended(std::string_view bytes, uint64_t word) {
+    if (bytes.size() > kAbbreviatedSize) return Abbreviate(bytes);
+    return ((LeadingWord(bytes) | word >> 8 * bytes.size()) & ~uint64_t{0xff}) |
+           std::min(bytes.size() + (word & 0xff), kAbbreviatedSize + 1);
+  }
+  uint64_t WordOf(size_t number) const {
+    return sheets_[number / kSheetSize]->words[number % kSheetSize];
+  }
+  void AddSheet();
+
+  std::pmr::memory_resource* const memory_;
   std::atomic<uint64_t>& heap_bytes_;
-  std::vector<std::unique_ptr<Sheet>> sheets_;
+  std::vector<std::pmr::vector<Sheet>> slabs_;  // None grows beyond its first capacity.
+  std::vector<Sheet*> sheets_;
   const Sheet* first_sheet_ = nullptr;
   std::vector<pool::Block> blocks_;
   size_t count_ = 0;
   size_t tombstone_count_ = 0;
   uint64_t bytes_ = 0;
   std::string_view prefix_;
+  std::vector<Prefix> earlier_prefixes_;
   const std::unique_ptr<ScanIndexes> scan_indexes_;
 };
 

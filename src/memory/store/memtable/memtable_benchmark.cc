@@ -1,7 +1,7 @@
 #include <benchmark/benchmark.h>
 
 #include "memory/store/ledger_rig.h"
-#include "memory/store/lookup_prefetch.h"
+#include "memory/store/lookup_batch.h"
 #include "memory/store/record.h"
 
 namespace weir::store {
@@ -27,7 +27,7 @@ void LookupWithWaitingMemtables(benchmark::State& state) {
 }
 BENCHMARK(LookupWithWaitingMemtables)->Arg(1)->Arg(20);
 
-// Of a million keys, in one memtable or in ten runs. A batch of 1 goes without a prefetch.
+// Of a million keys, in one memtable or in ten runs.
 void LookupInBatches(benchmark::State& state) {
   constexpr uint64_t kCount = 1000000;
   Rig rig({}, kGiB);
@@ -39,18 +39,14 @@ void LookupInBatches(benchmark::State& state) {
     if (state.range(0) != 0 && i % (kCount / 10) == 0) Flush(*tree);
   }
   std::mt19937_64 random(1);
-  std::vector<std::string> batch(state.range(1));
-  std::vector<std::optional<LookupPrefetch>> prefetchs(batch.size() > 1 ? batch.size() : 0);
+  LookupBatch batch;
   Buffer reply;
-  while (state.KeepRunningBatch(std::ssize(batch))) {
-    for (std::string& key : batch) key = keys.Key(1 + random() % kCount);
-    for (size_t i = 0; i < prefetchs.size(); ++i) prefetchs[i].emplace(batch[i]);
-    while (!std::ranges::all_of(prefetchs, [](const auto& one) { return one->done(); })) {
-      for (auto& one : prefetchs) one->needs_tree() ? tree->StepPrefetch(*one) : one->Step();
-    }
+  const auto answer = [&](size_t /*number*/, Lookup& found) { reply.Append(found.value.value()); };
+  while (state.KeepRunningBatch(state.range(1))) {
+    for (int64_t i = 0; i < state.range(1); ++i) batch.Add(keys.Key(1 + random() % kCount));
     reply.Clear();
-    for (auto& one : prefetchs) reply.Append(tree->Get(*one, kNewest).value.value());
-    if (prefetchs.empty()) reply.Append(tree->Get(batch[0], kNewest).value.value());
+    tree->Get(batch, kNewest, answer);
+    batch.Finish(answer);
   }
 }
 BENCHMARK(LookupInBatches)->ArgNames({"flushed", "batch"})->ArgsProduct({{0, 1}, {1, 4, 32}});
@@ -103,7 +99,7 @@ void LongestCalls(benchmark::State& state) {
     for (uint64_t i = 0; i < 20 * kKeyCount; ++i) {
       const std::string_view key(out, keys.Key(i).size());
       out = CopyBytes(keys.Key(i), out);
-      time("insert", [&] { tree->Insert(key, "", i + 1, block); });
+      time("insert", [&] { tree->Insert(key, key.substr(key.size()), i + 1, block); });
       if (i % kKeyCount == 0) time("seal", [&] { tree->Rotate(); });
     }
     time("scan", [&] { tree->Scan({{}, false, kNewest, 100, kMiB})->ReadIfResident(); });

@@ -1,7 +1,7 @@
 #include "memory/store/memtable/memtable_index.h"
 
+#include "common/base/check.h"
 #include "common/base/hash.h"
-#include "memory/store/memtable/find_last.h"
 
 namespace weir::store {
 namespace {
@@ -9,86 +9,68 @@ namespace {
 constexpr size_t kSparseRatio = 16;
 constexpr size_t kRelinkedCountMax = 4096;
 
-// Never 0, which stands for the unused end of a sheet.
-uint16_t ShortTag(uint64_t hash) { return std::max<uint16_t>(hash, 1); }
-
-bool Answers(const Entry& entry, std::string_view key, Position at) {
-  if (entry.version > at) return false;
-  PrefetchHead(entry.value().value_or(std::string_view()));
-  return entry.key() == key;
-}
-
 }  // namespace
 
 void MemtableIndex::Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash) {
   if (memtables_.empty() || memtables_.back() != memtable) {
+    LinkAll();
     memtables_.push_back(memtable);
-    const uint32_t end = window_.first + sheets_.size() * kSheetSize;
-    unlinked_.resize(unlinked_.size() + (end - window_.end));
-    window_.end = end;
+    window_.end = window_.first + sheets_.size() * kSheetSize;
   }
   if (window_.end++ % kSheetSize == 0) sheets_.push_back({&entry, 0});
-  ++sheets_.back().used;
   entry.previous = TagOf(hash);
-  unlinked_.push_back(ShortTag(hash));
-  if (unlinked_.size() >= kUnlinkedMax) LinkSome();
+  slots_.PrefetchRoute(entry.previous);
+  ++unlinked_count_;
+  if (++sheets_.back().used == kSheetSize) LinkLast();
 }
 
-void MemtableIndex::LinkSome() {
-  const auto count = static_cast<uint32_t>(std::min(unlinked_.size(), kLinkedAtOnce));
-  Link(first_unlinked(), count);
-  unlinked_.erase(unlinked_.begin(), unlinked_.begin() + count);
-  searched_count_ = 0;
+void MemtableIndex::LinkLast() {
+  const SheetRef& sheet = sheets_.back();
+  const size_t count = std::exchange(unlinked_count_, 0);
+  Link(std::span(sheet.entries, sheet.used).last(count), window_.end - count);
 }
 
-void MemtableIndex::Link(uint32_t first, uint32_t count) {
-  for (const uint32_t end = first + count; first != end;) {
-    const SheetRef& sheet = sheets_[(first - window_.first) / kSheetSize];
-    const size_t from = first % kSheetSize;
-    const size_t to = std::min<size_t>(kSheetSize, from + (end - first));
-    const std::span<Entry> entries(sheet.entries + std::min(from, sheet.used),
-                                   sheet.entries + std::min(to, sheet.used));
-    for (const Entry& entry : entries) slots_.Prefetch(entry.previous);
-    uint32_t number = first;
-    for (Entry& entry : entries) {
-      const uint32_t previous = slots_.Exchange(entry.previous, number, window_);
-      const bool same_era = previous / kEraSize == number / kEraSize && Precedes(previous, number);
-      entry.previous = previous;
-      entry.skip = same_era ? At(previous).skip : previous;
-      ++number;
-    }
-    first += to - from;
+void MemtableIndex::Link(std::span<Entry> entries, uint32_t first) {
+  PrefetchBurst burst;
+  for (const Entry& entry : entries) {
+    slots_.PrefetchSlot(entry.previous, burst);
+    slots_.PrefetchSegment(entry.previous);
+  }
+  burst.Issue();
+  const auto in_same_era = [this](uint32_t previous, uint32_t number) {
+    return previous / kEraSize == number / kEraSize && Precedes(previous, number);
+  };
+  std::array<uint8_t, kSheetSize> inheriting;  // The entries that take the skip of the one before.
+  size_t inheriting_count = 0;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    Entry& entry = entries[i];
+    entry.previous = entry.skip = slots_.Exchange(entry.previous, first + i, window_);
+    if (!in_same_era(entry.previous, first + i)) continue;
+    inheriting[inheriting_count++] = i;
+    burst.Add(&At(entry.previous));
+  }
+  burst.Issue();
+  for (const size_t i : std::span(inheriting).first(inheriting_count)) {
+    entries[i].skip = At(entries[i].previous).skip;
   }
 }
 
 std::optional<uint32_t> MemtableIndex::Guess(uint64_t hash) const {
-  uint32_t number = window_.end;
-  if (const std::optional<size_t> place = FindLast(unlinked_, unlinked_.size(), ShortTag(hash))) {
-    number = first_unlinked() + *place;
-  } else if (const uint32_t* newest = slots_.Find(TagOf(hash))) {
-    number = *newest;
-  }
-  if (!window_.Contains(number)) return std::nullopt;
-  PrefetchLine(&sheets_[(number - window_.first) / kSheetSize]);
-  return number;
+  const uint32_t* newest = slots_.Find(TagOf(hash));
+  if (newest == nullptr || !window_.Contains(*newest)) return std::nullopt;
+  PrefetchLine(&sheets_[(*newest - window_.first) / kSheetSize]);
+  return *newest;
 }
 
 // A slot that was left alone while the numbers wrapped around leads into another key's chain.
 // That costs a detour, since keys are compared.
 const Entry* MemtableIndex::Find(std::string_view key, uint64_t hash, Position at) const {
-  for (std::optional<size_t> place = unlinked_.size();
-       (place = FindLast(unlinked_, *place, ShortTag(hash)));) {
-    const uint32_t number = first_unlinked() + *place;
-    if (Answers(At(number), key, at)) return &At(number);
-    // A read at an old position passes a hot key's versions a sheet at a time.
-    const uint32_t slot = number % kSheetSize;
-    if (At(number - slot).version > at) *place -= std::min<size_t>(*place, slot);
-  }
+  WEIR_CHECK(unlinked_count_ == 0);
   const uint32_t* newest = slots_.Find(TagOf(hash));
   if (newest == nullptr || !Names(*newest)) return nullptr;
   for (uint32_t number = *newest;;) {
     const Entry& entry = At(number);
-    if (Answers(entry, key, at)) return &entry;
+    if (entry.version <= at && entry.key() == key) return &entry;
     const bool skips =
         entry.version > at && Precedes(entry.skip, number) && At(entry.skip).version > at;
     const uint32_t next = skips ? entry.skip : entry.previous;
@@ -98,13 +80,11 @@ const Entry* MemtableIndex::Find(std::string_view key, uint64_t hash, Position a
 }
 
 void MemtableIndex::DropOldest() {
+  LinkAll();
   const size_t sheet_count = (memtables_.front()->count() + kSheetSize - 1) / kSheetSize;
   sheets_.erase(sheets_.begin(), sheets_.begin() + sheet_count);
   window_.first += sheet_count * kSheetSize;
   if (sheets_.empty()) window_.end = window_.first;
-  if (unlinked_.size() > entry_count()) {
-    unlinked_.erase(unlinked_.begin(), unlinked_.end() - static_cast<ptrdiff_t>(entry_count()));
-  }
   memtables_.pop_front();
 }
 
@@ -112,13 +92,13 @@ std::unique_ptr<SlotDirectory> MemtableIndex::Shrink(size_t peak_count) {
   if (slots_.capacity() <= kSparseRatio * peak_count || entry_count() > kRelinkedCountMax) {
     return nullptr;
   }
-  auto old = std::make_unique<SlotDirectory>(std::exchange(slots_, {}));
-  for (const SheetRef& sheet : sheets_) {
-    for (Entry& entry : std::span(sheet.entries, sheet.used))
-      entry.previous = TagOf(Hash(entry.key()));
+  auto old = std::make_unique<SlotDirectory>(std::exchange(slots_, SlotDirectory(slots_.memory())));
+  for (size_t i = 0; i < sheets_.size(); ++i) {
+    const std::span<Entry> entries(sheets_[i].entries, sheets_[i].used);
+    for (Entry& entry : entries) entry.previous = TagOf(Hash(entry.key()));
+    Link(entries, window_.first + i * kSheetSize);
   }
-  Link(window_.first, entry_count());
-  unlinked_.clear();
+  unlinked_count_ = 0;
   return old;
 }
 

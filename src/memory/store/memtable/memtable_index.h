@@ -11,31 +11,25 @@ namespace weir::store {
 // newest, and chains each to the one before it with that hash. Dropping the oldest memtable only
 // moves the window of numbers that count.
 //
-// The newest entries are not linked into the table yet. A search reads through a list of their
-// tags, and they are linked, many at a time, only once searches have paid as much as that costs.
-// So a replica that serves few reads links few entries.
+// Entries are linked into the table a sheet at a time, so that their cache misses overlap.
 class MemtableIndex {
  public:
   // The seed varies which keys share a slot.
-  explicit MemtableIndex(uint64_t seed) : multiplier_((seed * 0x9e3779b97f4a7c15) | 1) {}
+  MemtableIndex(uint64_t seed, std::pmr::memory_resource* memory)
+      : multiplier_((seed * 0x9e3779b97f4a7c15) | 1), slots_(memory) {}
 
   // For each entry, just after it was appended to the memtable, which is the newest.
   void Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash);
-  // Call it for each search.
-  void CountSearch() {
-    searched_count_ += unlinked_.size();
-    if (searched_count_ > kLinkCost * std::min(unlinked_.size(), kLinkedAtOnce)) LinkSome();
-  }
+  // Searches require this after the last Add().
   void LinkAll() {
-    while (!unlinked_.empty()) LinkSome();
+    if (unlinked_count_ > 0) LinkLast();
   }
 
   // Each of these three starts to fetch what the next needs.
-  void PrefetchRoute(uint64_t hash) const {
-    slots_.PrefetchRoute(TagOf(hash));
-    PrefetchObjects(std::span(unlinked_));
+  void PrefetchRoute(uint64_t hash) const { slots_.PrefetchRoute(TagOf(hash)); }
+  void PrefetchSlot(uint64_t hash, PrefetchBurst& burst) const {
+    slots_.PrefetchSlot(TagOf(hash), burst);
   }
-  void PrefetchSlot(uint64_t hash) const { slots_.Prefetch(TagOf(hash)); }
   // The number of the newest entry that may have the hash.
   std::optional<uint32_t> Guess(uint64_t hash) const;
   // Null unless there is such an entry, which this does not touch.
@@ -68,21 +62,15 @@ class MemtableIndex {
   // An entry's skip leads to the newest entry of its chain in an earlier era, so a read at an old
   // position passes a hot key's versions an era at a time.
   static constexpr uint32_t kEraSize = 2048;
-  // Linking an entry costs about as much as passing this many tags that are not in the cache.
-  static constexpr size_t kLinkCost = 48;
-  static constexpr size_t kLinkedAtOnce = 4096;
-  // Bounds a search, and LinkAll() to about a millisecond.
-  static constexpr size_t kUnlinkedMax = 32768;
 
   struct SheetRef {
     Entry* entries;
     size_t used;
   };
 
-  void LinkSome();
-  // The entries from that number on, whose `previous` holds their tag until now.
-  void Link(uint32_t first, uint32_t count);
-  uint32_t first_unlinked() const { return window_.end - unlinked_.size(); }
+  void LinkLast();
+  // The entries have the numbers from `first` on. Their `previous` holds their tag until now.
+  void Link(std::span<Entry> entries, uint32_t first);
   uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
   const Entry& At(uint32_t number) const {
     return sheets_[(number - window_.first) / kSheetSize].entries[number % kSheetSize];
@@ -101,8 +89,7 @@ class MemtableIndex {
   // It starts just short of wrapping around, so that wrapping is not a rare event.
   Window window_{0 - kEraSize, 0 - kEraSize};
   SlotDirectory slots_;
-  std::vector<uint16_t> unlinked_;  // A short tag for each of the window's last numbers.
-  size_t searched_count_ = 0;       // Tags passed since entries were last linked.
+  size_t unlinked_count_ = 0;  // The last sheet's last entries.
   std::deque<std::shared_ptr<Memtable>> memtables_;
 };
 

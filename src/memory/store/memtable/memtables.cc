@@ -15,17 +15,20 @@ constexpr size_t kSampleCount = 128;
 }  // namespace
 
 void Memtables::Insert(const Record& record, const pool::Block& block) {
-  if (!active_)
-    active_ =
-        folder_.background_tasks.Share(std::make_unique<Memtable>(folder_.memtable_heap_bytes));
-  if (!index_) index_ = folder_.background_tasks.Share(std::make_unique<MemtableIndex>(seed_));
+  if (!active_) {
+    active_ = folder_.background_tasks.Share(
+        std::make_unique<Memtable>(folder_.index_memory, folder_.memtable_heap_bytes));
+  }
+  if (!index_) {
+    index_ = folder_.background_tasks.Share(
+        std::make_unique<MemtableIndex>(seed_, folder_.index_memory));
+  }
   const uint64_t hash = Hash(record.key);
   index_->Add(active_, active_->Append(record, hash, block), hash);
 }
 
 const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at, bool missed) {
-  if (index_) {
-    index_->CountSearch();
+  if (LinkedIndex() != nullptr) {
     probes.Add();
     if (const Entry* entry = missed ? nullptr : index_->Find(key, hash, at)) return entry;
   }

@@ -14,9 +14,12 @@ class Memtables {
   Memtables(Folder& folder, uint64_t seed) : folder_(folder), seed_(seed) {}
 
   void Insert(const Record& record, const pool::Block& block);
-  // Of the entries since the last split; null if there are none.
-  const MemtableIndex* index() const { return index_.get(); }
-  // `missed` says that index() is known to lack the key.
+  // Of the entries since the last split, ready for searches; null if there are none.
+  const MemtableIndex* LinkedIndex() {
+    if (index_) index_->LinkAll();
+    return index_.get();
+  }
+  // `missed` says that this index is known to lack the key.
   const Entry* Find(std::string_view key, uint64_t hash, Position at, bool missed = false);
 
   void Rotate();

@@ -11,7 +11,7 @@ const uint32_t* SlotDirectory::Find(uint32_t tag) const {
 }
 
 uint32_t SlotDirectory::Exchange(uint32_t tag, uint32_t number, Window window) {
-  if (segments_.empty()) routes_.push_back({segments_.emplace_back().slots.get(), 0});
+  if (segments_.empty()) routes_.push_back(AddSegment(0));
   while (SegmentOf(tag).used >= kSlotCount * 3 / 4) MakeRoom(tag, window);
   Segment& segment = SegmentOf(tag);
   Slot& slot = Probe(*segment.slots, tag);
@@ -30,6 +30,12 @@ SlotDirectory::Slot& SlotDirectory::Probe(Slots& slots, uint32_t tag) {
     Slot& slot = slots[i % kSlotCount];
     if (slot.tag == tag || slot.tag == 0) return slot;
   }
+}
+
+SlotDirectory::Route SlotDirectory::AddSegment(uint32_t depth) {
+  Slots* const slots = std::pmr::polymorphic_allocator<>(memory_).new_object<Slots>();
+  segments_.push_back({.slots = {slots, Free{memory_}}, .depth = depth});
+  return {slots, segments_.size() - 1};
 }
 
 void SlotDirectory::MakeRoom(uint32_t tag, Window window) {
@@ -60,9 +66,8 @@ void SlotDirectory::Split(uint32_t tag) {
     ++depth_;
   }
   const size_t half = size_t{1} << (depth_ - depth);
-  segments_.emplace_back().depth = depth;
   std::fill_n(routes_.begin() + (RouteOf(tag) / (2 * half) * 2 + 1) * half, half,
-              Route{segments_.back().slots.get(), segments_.size() - 1});
+              AddSegment(depth));
 }
 
 }  // namespace weir::store

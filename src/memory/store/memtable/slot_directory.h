@@ -3,9 +3,10 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <memory_resource>
 #include <vector>
 
-#include "common/base/prefetch.h"
+#include "common/base/prefetch_burst.h"
 
 namespace weir::store {
 
@@ -21,15 +22,22 @@ struct Window {
 // it never pauses. Numbers that have left the window are swept out only when a segment fills.
 class SlotDirectory {
  public:
+  explicit SlotDirectory(std::pmr::memory_resource* memory) : memory_(memory) {}
+
   // Tags are never 0. The number that was last stored, which may since have left the window.
   const uint32_t* Find(uint32_t tag) const;
   // Returns the number that it replaced, or else `number` itself.
   uint32_t Exchange(uint32_t tag, uint32_t number, Window window);
 
   void PrefetchRoute(uint32_t tag) const { PrefetchLine(routes_.data() + RouteOf(tag)); }
-  void Prefetch(uint32_t tag) const {
-    if (!segments_.empty()) PrefetchLine(&SlotsOf(tag)[tag % kSlotCount]);
+  void PrefetchSlot(uint32_t tag, PrefetchBurst& burst) const {
+    if (!segments_.empty()) burst.Add(&SlotsOf(tag)[tag % kSlotCount]);
   }
+  // What Exchange() needs beside the slot.
+  void PrefetchSegment(uint32_t tag) const {
+    if (!segments_.empty()) PrefetchLine(&segments_[routes_[RouteOf(tag)].segment]);
+  }
+  std::pmr::memory_resource* memory() const { return memory_; }
   size_t capacity() const { return segments_.size() * kSlotCount; }
 
  private:
@@ -40,8 +48,15 @@ class SlotDirectory {
     uint32_t number = 0;
   };
   using Slots = std::array<Slot, kSlotCount>;
+  struct Free {
+    void operator()(Slots* slots) const {
+      std::pmr::polymorphic_allocator<>(memory).delete_object(slots);
+    }
+
+    std::pmr::memory_resource* memory;
+  };
   struct Segment {
-    std::unique_ptr<Slots> slots = std::make_unique<Slots>();
+    std::unique_ptr<Slots, Free> slots;
     uint32_t used = 0;
     uint32_t depth = 0;  // Its tags share this many leading bits.
   };
@@ -54,9 +69,11 @@ class SlotDirectory {
   size_t RouteOf(uint32_t tag) const { return uint64_t{tag} >> (32 - depth_); }
   Slots& SlotsOf(uint32_t tag) const { return *routes_[RouteOf(tag)].slots; }
   Segment& SegmentOf(uint32_t tag) { return segments_[routes_[RouteOf(tag)].segment]; }
+  Route AddSegment(uint32_t depth);
   void MakeRoom(uint32_t tag, Window window);
   void Split(uint32_t tag);
 
+  std::pmr::memory_resource* memory_;
   std::vector<Route> routes_;  // A segment for each value of a tag's `depth_` leading bits.
   std::vector<Segment> segments_;
   uint32_t depth_ = 0;

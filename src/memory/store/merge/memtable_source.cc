@@ -1,29 +1,31 @@
+#include <algorithm>
+#include <array>
 #include <numeric>
 
+#include "common/base/prefetch_burst.h"
 #include "memory/store/merge/source.h"
 
 namespace weir::store {
 namespace {
 
+// Key order is random in memory, so each record's three parts are fetched at their own distances:
+// its entry, its key, and last its value. That is fetched only for the key's newest version.
 class MemtableSource final : public Source {
  public:
   MemtableSource(MemtablePtr memtable, Bounds bounds)
       : memtable_(std::move(memtable)), bounds_(std::move(bounds)) {}
 
   absl::Status Advance() override {
-    if (sheets_.empty()) Prepare();
+    if (!std::exchange(prepared_, true)) Prepare();
     if (next_ == items_.size()) {
       record_ = nullptr;
       return absl::OkStatus();
     }
-    // Ties are settled only now, when their keys have been fetched anyway.
-    if (next_ == settled_) settled_ += SettleTie(std::span(items_).subspan(next_), depth_);
-    // Sorted order is random in memory: fetch entries far ahead, and their bytes less far.
-    if (next_ + 2 * kLookAhead < items_.size()) {
-      PrefetchObject(EntryOf(items_[next_ + 2 * kLookAhead]));
-      EntryOf(items_[next_ + kLookAhead]).Prefetch();
-      const Entry& soon = EntryOf(items_[next_ + kLookAhead / 2]);
-      coming_tombstone_ = soon.value() ? std::string_view() : soon.key();
+    if (next_ >= fetched_) FetchAhead();
+    coming_tombstone_ = {};
+    if (const size_t soon = next_ + kStride / 2; soon < settled_ && soon < items_.size()) {
+      const Entry& entry = EntryOf(items_[soon]);
+      if (!entry.value() && !items_[soon].repeats_key) coming_tombstone_ = entry.key();
     }
     current_ = EntryOf(items_[next_++]).record();
     record_ = &current_;
@@ -31,107 +33,165 @@ class MemtableSource final : public Source {
   }
 
  private:
-  static constexpr size_t kLookAhead = 16;
-  static constexpr size_t kComparedCountMax = 16;
+  static constexpr size_t kStride = PrefetchBurst::kSize;
+  static constexpr size_t kInsertedCountMax = 32;
   static constexpr size_t kRadixCountMin = 256;
 
   struct Item {
     uint64_t word;
     uint32_t number;
+    bool repeats_key;  // Of the item before. It is known once their tie is settled.
   };
 
-  const Entry& EntryOf(const Item& item) const {
-    return sheets_[item.number / kSheetSize]->entries[item.number % kSheetSize];
+  const Entry& EntryOf(const Item& item) const { return (*memtable_)[item.number]; }
+
+  // The stride that begins so many after the next item.
+  std::span<const Item> Stride(size_t distance) const {
+    const std::span<const Item> rest =
+        items_.subspan(std::min(next_ + distance * kStride, items_.size()));
+    return rest.first(std::min(kStride, rest.size()));
+  }
+
+  void FetchAhead() {
+    fetched_ = next_ + kStride;
+    PrefetchBurst burst;
+    for (const Item& item : Stride(4)) burst.Add(&EntryOf(item));
+    for (const Item& item : Stride(3)) burst.Add(EntryOf(item).key());
+    // Ties are settled only now, when their keys have been fetched anyway.
+    while (settled_ < std::min(next_ + 2 * kStride, items_.size())) {
+      settled_ += SettleTie(items_.subspan(settled_));
+    }
+    for (const Item& item : Stride(1)) {
+      const std::optional<std::string_view> value = EntryOf(item).value();
+      if (value && !item.repeats_key) burst.Add(*value);
+    }
   }
 
   void Prepare() {
-    items_.resize(memtable_->count());
-    for (uint32_t number = 0; number < items_.size(); ++number) {
-      if (number % kSheetSize == 0) {
-        sheets_.push_back(number == 0 ? &memtable_->first_sheet() : sheets_.back()->next);
-      }
-      items_[items_.size() - 1 - number].number = number;
-    }
-    SortByWord(items_, depth_);
+    const size_t count = memtable_->count();
+    storage_ = std::make_unique_for_overwrite<Item[]>(count);
+    items_ = {storage_.get(), count};
+    uint32_t number = 0;
+    memtable_->VisitWords([&](uint64_t word) {
+      items_[count - 1 - number] = {word, number, false};
+      ++number;
+    });
+    SortByWord(items_);
 
     // Only a split leaves keys outside the bounds. A tie that spans a bound is settled first.
+    const size_t depth = memtable_->prefix_size();
     const auto count_below = [&](std::string_view key) {
       const auto below = [&](const Item& item) { return EntryOf(item).key() < key; };
-      if (key.substr(0, depth_) == EntryOf(items_[0]).key().substr(0, depth_)) {
-        const uint64_t word = Abbreviate(key.substr(depth_));
+      if (key.substr(0, depth) == EntryOf(items_[0]).key().substr(0, depth)) {
+        const uint64_t word = Abbreviate(key.substr(depth));
         const auto tie = std::ranges::equal_range(items_, word, {}, &Item::word);
-        if (!tie.empty()) SettleTie(tie, depth_);
+        if (!tie.empty()) SettleTie(tie);
       }
       return static_cast<size_t>(std::ranges::partition_point(items_, below) - items_.begin());
     };
     next_ = settled_ = count_below(bounds_.start);
-    if (!bounds_.end.empty()) items_.resize(count_below(bounds_.end));
+    if (!bounds_.end.empty()) items_ = items_.first(count_below(bounds_.end));
   }
 
-  // The keys share `depth` bytes, and each key's versions are newest first. Sorts by the next few
-  // bytes, and keeps the versions so.
-  void SortByWord(std::span<Item> items, size_t depth) {
-    for (size_t i = 0; i < items.size(); ++i) {
-      if (i + 2 * kLookAhead < items.size()) {
-        PrefetchLine(&EntryOf(items[i + 2 * kLookAhead]));
-        PrefetchLine(EntryOf(items[i + kLookAhead]).key_data + depth);
-      }
-      items[i].word = Abbreviate(EntryOf(items[i]).key().substr(depth));
-    }
+  // Keeps the order of equal words, so each key's versions stay newest first.
+  static void SortByWord(std::span<Item> items) {
     if (items.size() >= kRadixCountMin) return RadixSort(items);
-    std::ranges::sort(items, [](const Item& a, const Item& b) {
-      return a.word != b.word ? a.word < b.word : a.number > b.number;
-    });
+    if (items.size() > kInsertedCountMax)
+      return void(std::ranges::stable_sort(items, {}, &Item::word));
+    for (size_t i = 1; i < items.size(); ++i) {
+      const Item item = items[i];
+      size_t place = i;
+      for (; place > 0 && item.word < items[place - 1].word; --place)
+        items[place] = items[place - 1];
+      items[place] = item;
+    }
   }
 
-  // Keeps the order of equal words. A byte in which all words agree costs no pass.
+  // Each pass takes as many adjacent bytes as have few enough values between them: three, if they
+  // are hexadecimal digits. A byte in which all words agree costs nothing.
   static void RadixSort(std::span<Item> items) {
-    std::array<std::array<uint32_t, 256>, sizeof(uint64_t)> counts = {};
+    constexpr size_t kByteCount = sizeof(uint64_t);
+    constexpr size_t kPassByteCountMax = 4;
+    constexpr uint32_t kDigitCountMax = 4096;
+    std::array<std::array<bool, 256>, kByteCount> occurs = {};
     for (const Item& item : items) {
 #pragma GCC unroll 8
-      for (size_t byte = 0; byte < counts.size(); ++byte)
-        ++counts[byte][item.word >> 8 * byte & 255];
+      for (size_t byte = 0; byte < kByteCount; ++byte)
+        occurs[byte][item.word >> 8 * byte & 255] = true;
     }
     const auto spare = std::make_unique_for_overwrite<Item[]>(items.size());
     std::span<Item> from = items;
     std::span<Item> to(spare.get(), items.size());
-    for (size_t byte = 0; byte < counts.size(); ++byte) {
-      std::array<uint32_t, 256>& starts = counts[byte];
-      if (starts[from[0].word >> 8 * byte & 255] == items.size()) continue;
+    for (size_t low = 0, high = 0; low < kByteCount; low = high) {
+      std::array<std::array<uint16_t, 256>, kPassByteCountMax> shares = {};  // Of the digit.
+      uint32_t digit_count = 1;
+      for (; high < std::min(low + kPassByteCountMax, kByteCount); ++high) {
+        const auto value_count = static_cast<uint32_t>(std::ranges::count(occurs[high], true));
+        if (digit_count * value_count > kDigitCountMax) break;
+        for (uint32_t value = 0, rank = 0; value < 256; rank += occurs[high][value++]) {
+          shares[high - low][value] = static_cast<uint16_t>(rank * digit_count);
+        }
+        digit_count *= value_count;
+      }
+      if (digit_count == 1) continue;
+      const auto digit_of = [&](const Item& item) {
+        const uint64_t rest = item.word >> 8 * low;
+        return shares[0][rest & 255] + shares[1][rest >> 8 & 255] + shares[2][rest >> 16 & 255] +
+               shares[3][rest >> 24 & 255];
+      };
+      std::vector<uint32_t> starts(digit_count);
+      for (const Item& item : from) ++starts[digit_of(item)];
       std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-      for (const Item& item : from) to[starts[item.word >> 8 * byte & 255]++] = item;
+      for (const Item& item : from) to[starts[digit_of(item)]++] = item;
       std::swap(from, to);
     }
     if (from.data() != items.data()) std::ranges::copy(from, items.begin());
   }
 
   // Fully sorts the leading items that have the same word, and returns their number.
-  size_t SettleTie(std::span<Item> items, size_t depth) {
+  size_t SettleTie(std::span<Item> items) {
     const uint64_t word = items.front().word;
     size_t count = 1;
     while (count < items.size() && items[count].word == word) ++count;
-    if (count == 1 || !IsPartial(word)) return count;
+    if (count == 1) return count;
     items = items.first(count);
-    depth += kAbbreviatedSize;
-    if (count <= kComparedCountMax) {
-      std::ranges::sort(items, [&](const Item& a, const Item& b) {
-        const int order = EntryOf(a).key().compare(EntryOf(b).key());
-        return order != 0 ? order < 0 : a.number > b.number;
-      });
+    if (!IsPartial(word)) {
+      for (Item& item : items.subspan(1)) item.repeats_key = true;
       return count;
     }
-    SortByWord(items, depth);
-    for (size_t done = 0; done < count;) done += SettleTie(items.subspan(done), depth);
+    std::string_view shared = EntryOf(items.front()).key();
+    VisitKeys(items, [&](Item& /*item*/, std::string_view key) {
+      shared = shared.substr(0, SharedPrefixSize(shared, key));
+    });
+    VisitKeys(items, [&](Item& item, std::string_view key) {
+      item.word = Abbreviate(key.substr(shared.size()));
+    });
+    SortByWord(items);
+    for (size_t done = 0; done < count;) done += SettleTie(items.subspan(done));
     for (Item& item : items) item.word = word;
     return count;
   }
 
+  // A long tie reaches past what has been fetched.
+  template <class Visit>
+  void VisitKeys(std::span<Item> items, Visit visit) const {
+    constexpr size_t kAhead = 16;
+    for (size_t i = 0; i < items.size(); ++i) {
+      if (i + 2 * kAhead < items.size()) {
+        PrefetchLine(&EntryOf(items[i + 2 * kAhead]));
+        PrefetchHead(EntryOf(items[i + kAhead]).key());
+      }
+      visit(items[i], EntryOf(items[i]).key());
+    }
+  }
+
   const MemtablePtr memtable_;
   const Bounds bounds_;
-  const size_t depth_ = memtable_->prefix_size();
-  std::vector<const Sheet*> sheets_;
-  std::vector<Item> items_;
+  bool prepared_ = false;
+  std::unique_ptr<Item[]> storage_;
+  std::span<Item> items_;
   size_t next_ = 0;
+  size_t fetched_ = 0;  // It fetches further on reaching this item.
   size_t settled_ = 0;
   Record current_;
 };

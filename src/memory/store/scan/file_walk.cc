@@ -14,12 +14,16 @@ class FileWalk final : public KeyWalk {
         query_(query),
         first_file_(query.reverse ? *files.back() : *files.front()) {
     if (!query.reverse) cursor_.StopAt(query.interval.end);
-    if (!query.interval.Contains(edge())) prefetch_.emplace(first_file_);
   }
 
-  bool StepPrefetch() override {
+  bool StepPrefetch(PrefetchBurst& burst) override {
+    if (!std::exchange(prefetch_begun_, true) && !query_.interval.Contains(edge())) {
+      prefetch_.emplace(first_file_, burst);
+      return true;
+    }
     if (!prefetch_) return false;
-    if (prefetch_->Step(query_.reverse ? query_.interval.end : query_.interval.start)) return true;
+    if (prefetch_->Step(query_.reverse ? query_.interval.end : query_.interval.start, burst))
+      return true;
     prefetch_.reset();
     return false;
   }
@@ -154,6 +158,7 @@ class FileWalk final : public KeyWalk {
   const PageQuery& query_;
   const SortedFile& first_file_;
   std::optional<BlockSearch> prefetch_;
+  bool prefetch_begun_ = false;
   bool put_off_ = false;
   bool malformed_ = false;
   bool reading_ahead_ = false;

@@ -13,7 +13,7 @@ class KeyWalk {
 
   // Before the first Advance(): starts to fetch the next thing that it will need, so that the cache
   // misses of all walks overlap. False once there is no more.
-  virtual bool StepPrefetch() { return false; }
+  virtual bool StepPrefetch(PrefetchBurst& /*burst*/) { return false; }
   // To the first key at the first call, and from then on to the next. `key` is then the current
   // key, in memory that does not belong to the walk.
   virtual absl::Status Advance(std::string_view key) = 0;

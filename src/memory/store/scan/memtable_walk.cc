@@ -22,7 +22,7 @@ class MemtableWalk final : public KeyWalk {
   absl::Status Advance(std::string_view /*key*/) override {
     if (++next_ >= batch_.size() && !last_batch_) WEIR_TRY(Refill());
     for (; fetched_ < std::min(next_ + kLookAhead, batch_.size()); ++fetched_) {
-      if (const Entry* entry = batch_[fetched_].visible) entry->Prefetch();
+      if (const Entry* entry = batch_[fetched_].visible) PrefetchHead(entry->bytes());
     }
     key_ = next_ < batch_.size() ? std::optional(batch_[next_].key) : std::nullopt;
     return absl::OkStatus();

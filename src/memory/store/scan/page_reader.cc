@@ -119,7 +119,8 @@ class PageBuilder {
       walks_.push_back(WalkFiles(files, *query, scan_.access));
     }
     for (bool more = true; std::exchange(more, false);) {
-      for (const auto& walk : walks_) more |= walk->StepPrefetch();
+      PrefetchBurst burst;
+      for (const auto& walk : walks_) more |= walk->StepPrefetch(burst);
     }
     for (size_t age = 0; age < walks_.size(); ++age) {
       KeyWalk& walk = *walks_[age];
