@@ -22,9 +22,9 @@ class Loops {
     return threads_.back().loop();
   }
 
-  // One of `count` lanes. Several share their connections, which network loops then carry.
+  // One of `count` lanes. As many network loops carry their shared connections.
   io::EventLoop& AddLane(uint32_t index, uint32_t count, Duration turn_spacing) {
-    while (count > 1 && network_loops_.size() * kLanesPerNetworkLoop < count) {
+    while (network_loops_.size() < count) {
       network_loops_.push_back(&Add("network-" + std::to_string(network_loops_.size())));
       network_loops_.back()->set_turn_spacing(turn_spacing);
     }
@@ -64,8 +64,6 @@ class Loops {
   }
 
  private:
-  static constexpr size_t kLanesPerNetworkLoop = 4;
-
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
   std::vector<io::EventLoop*> network_loops_;

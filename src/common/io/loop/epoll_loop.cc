@@ -29,6 +29,8 @@ constexpr int kInputTimePerSendTime = 3;
 // With many peers, a period lasts this long for each of its sends. Virtual networks may carry only
 // some tens of thousands of packets a second for each machine, and delay all of them past that.
 constexpr Duration kTimePerSend = 100us;
+// What a network loop reads at one poll, its lanes have answered by the next.
+constexpr int kRelayPollCount = 4;
 constexpr Duration kBusyMemory = 500ms;
 // The rest of a longer turn is a stall.
 constexpr Duration kBusyTurnMax = 10ms;
@@ -123,7 +125,7 @@ void EpollLoop::Turn(Duration timeout) {
   if (next_deadline() <= now()) timeout = 0ns;
   FinishTurn();
   FlushAll();
-  WaitAndTurn(now() + std::min(timeout, Instant::max() - now()), /*begins_period=*/true);
+  WaitAndTurn(now() + std::min(timeout, Instant::max() - now()), /*polls=*/true);
 }
 
 void EpollLoop::Run() {
@@ -134,7 +136,7 @@ void EpollLoop::Run() {
   Turn(0ns);
   Instant turn_end = Now();
   for (Duration busy_time{}; !stopping_;) {
-    WaitAndTurn(Instant::max(), AwaitPeriod());
+    WaitAndTurn(Instant::max(), AwaitPoll());
     const Instant last_end = std::exchange(turn_end, Now());
     busy_time += turn_end - turn_start_;
     const StallWatch::Usage last_usage = std::exchange(usage, stall_watch_->usage());
@@ -145,50 +147,57 @@ void EpollLoop::Run() {
                    (kBusyMemory + (turn_end - last_end)));
     const Duration spacing =
         pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
-    set_spacing(std::max(spacing / (spacing_halved() ? 2 : 1), SpacingForSends()));
+    const Duration for_sends =
+        std::min(TimeForSends() / (relays() ? kRelayPollCount : 1), pacer_.spacing_max());
+    set_spacing(std::max(spacing / (spacing_halved() ? 2 : 1), for_sends));
   }
   period_length_ = 0ns;
-  BeginPeriod();
+  RenewSends();
   FlushAll();
   connections_->StopServing();
   stall_watch_.reset();
   stopping_ = false;
 }
 
-Duration EpollLoop::SpacingForSends() const {
+Duration EpollLoop::TimeForSends() const {
   if (!has_many_peers()) return 0ns;
-  // A network loop makes most of its sends later in the period.
-  const int64_t count = std::max(send_count_, relays() ? send_count_before_ : 0);
-  return std::min(count * kTimePerSend, pacer_.spacing_max() * 5 / 2);
+  return std::min(periods_->send_count() * kTimePerSend, pacer_.spacing_max() * 5 / 2);
 }
 
-bool EpollLoop::AwaitPeriod() {
+Duration EpollLoop::PeriodLength() const {
+  if (!running()) return 0ns;
   // Short turns must not cost a loop that is behind more sends than long ones would.
-  period_length_ = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
-  if (urgent()) period_length_ = SpacingForSends() / 2;
-  if (period_length_ <= kSpacingMin) period_length_ = 0ns;
-  const bool ends_period = sends_renewed_ || period_length_ == 0ns;
-  const Instant end = period_start_ + period_length_ / (ends_period ? 1 : 2);
-  if (Now() < end) {
-    if (has_backlog() || (hurried() && (!urgent() || next_deadline() <= Now()))) return false;
-    // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
-    std::this_thread::sleep_until(end);
-    if (stall_watch_) stall_watch_->OnPaused(end, Now());
-  }
-  if (!ends_period) RenewSends();
-  return ends_period;
+  const Duration least = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
+  const Duration length = urgent() ? TimeForSends() / 2 : std::max(least, TimeForSends());
+  return length > kSpacingMin ? length : 0ns;
 }
 
-void EpollLoop::BeginPeriod() {
-  period_start_ = now();
-  totals_.Add(LoopTotals::kPeriods);
-  send_count_before_ = std::exchange(send_count_, 0);
-  sends_renewed_ = false;
-  if (!relays() || period_length_ == 0ns) RenewSends();
+bool EpollLoop::AwaitPoll() {
+  period_length_ = PeriodLength();
+  const Instant period_end = period_start_ + period_length_;
+  // The last poll of a period comes with its end.
+  const bool is_last = !has_many_peers() || period_end - poll_start_ < spacing() * 3 / 2;
+  const Instant due = is_last ? period_end : poll_start_ + spacing();
+  if (Now() >= due) return true;
+  if (has_backlog() || (hurried() && (!urgent() || next_deadline() <= Now()))) return false;
+  // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
+  std::this_thread::sleep_until(due);
+  stall_watch_->OnPaused(due, Now());
+  return true;
+}
+
+void EpollLoop::FollowPeriods() {
+  poll_start_ = now();
+  // Another loop may have sent meanwhile.
+  if (relays()) period_length_ = PeriodLength();
+  const bool is_over = now() >= period_start_ + period_length_;
+  if (is_over) periods_->End(period_start_, now());
+  const Instant start = periods_->start();
+  if (std::exchange(period_start_, start) != start || is_over) RenewSends();
 }
 
 void EpollLoop::RenewSends() {
-  sends_renewed_ = true;
+  totals_.Add(LoopTotals::kPeriods);
   ++period_;
   for (const uint64_t id : held_) {
     if (Watcher** watcher = watchers_.Find(id)) {
@@ -203,12 +212,13 @@ void EpollLoop::Stop() {
   Post([this] { stopping_ = true; });
 }
 
-void EpollLoop::WaitAndTurn(Instant deadline, bool begins_period) {
-  const Instant due = has_backlog() || !held_.empty() ? now() : std::min(deadline, next_deadline());
-  const auto ready = begins_period || has_backlog() ? Wait(due) : std::span<epoll_event>();
+void EpollLoop::WaitAndTurn(Instant deadline, bool polls) {
+  if (!held_.empty()) deadline = std::min(deadline, period_start_ + period_length_);
+  const Instant due = has_backlog() ? now() : std::min(deadline, next_deadline());
+  const auto ready = polls || has_backlog() ? Wait(due) : std::span<epoll_event>();
   RefreshClock();
   turn_start_ = now();
-  if (begins_period) BeginPeriod();
+  if (polls) FollowPeriods();
   if (stall_watch_) stall_watch_->OnTurnBegun(due);
   fell_short_ = false;
   if (ready.size() == kEventCountMax) NoteInputLeft();

@@ -27,10 +27,10 @@ class Watcher;
 // Under Run(), a turn visits every ready socket, and shares its time among them. It takes answers
 // first, and sends the replies that they lead to before it reads requests.
 //
-// A busy loop keeps a cadence: it polls at the start of each period, and sends on a socket once in
-// it. Timers and left-over input add turns to a period, but no packets. A network loop sends in the
-// middle of the period, when its lanes have dealt with what it read at the start. With many peers,
-// the period also grows with its sends.
+// A busy loop keeps a cadence: it spaces its polls, and sends on a socket once in a period. Timers
+// and left-over input add turns, but no packets. With few peers each poll begins a period. With
+// many, a period grows with its sends and has several polls, so that little input is left to be
+// handled just before those sends.
 //
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
@@ -79,7 +79,7 @@ class EpollLoop final : public EventLoop {
     fell_short_ |= fell_short;
   }
   // Bytes of Weir's own protocol are about to leave on one socket.
-  void CountSend() { ++send_count_; }
+  void CountSend() { periods_->CountSend(); }
   LoopTotals& totals() { return totals_; }
   Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
@@ -103,14 +103,17 @@ class EpollLoop final : public EventLoop {
   static constexpr size_t kCrowdSizeMax = 1 * kMiB;
   static constexpr size_t kLeanRation = 8 * kKiB;
 
-  Duration SpacingForSends() const;
-  // Sleeps through the rest of the period, unless there is work. Returns whether it is over.
-  bool AwaitPeriod();
-  void BeginPeriod();
+  // How long the present period must last for the sends that it has had.
+  Duration TimeForSends() const;
+  Duration PeriodLength() const;
+  // Sleeps until the next poll is due, unless there is work. Returns whether it is.
+  bool AwaitPoll();
+  // Begins the next period if this one is over, or joins the one that another loop has begun.
+  void FollowPeriods();
   // Gives each socket its next send.
   void RenewSends();
   bool has_backlog() const { return (fell_short_ && running()) || !revisits_.empty() || behind(); }
-  void WaitAndTurn(Instant deadline, bool begins_period);
+  void WaitAndTurn(Instant deadline, bool polls);
   std::span<epoll_event> Wait(Instant deadline);
   // Lists the watchers to visit, by rank. Returns whether the crowd is among them.
   bool ListVisits(std::span<const epoll_event> ready);
@@ -129,8 +132,6 @@ class EpollLoop final : public EventLoop {
   FileDescriptor crowd_epoll_;
   size_t crowd_size_ = 0;  // Moved in this turn.
   uint64_t socket_call_count_ = 0;
-  int64_t send_count_ = 0;  // In this period, and in the last.
-  int64_t send_count_before_ = 0;
   size_t kept_capacity_ = 0;
   SlotTable<Watcher*> watchers_;
   std::vector<EpollLoop*> unrung_;
@@ -142,12 +143,12 @@ class EpollLoop final : public EventLoop {
   std::array<epoll_event, kCrowdEventCountMax> crowd_events_{};
   std::span<epoll_event> crowd_ready_;  // Those of them that have yet to be served.
   bool fell_short_ = false;
-  bool sends_renewed_ = true;  // In this period.
   uint64_t period_ = 1;
   Instant turn_start_;
+  Instant poll_start_;
   Instant period_start_;
-  Duration period_length_{};
-  Duration send_time_{};  // Of recent turns.
+  Duration period_length_{};  // 0 if sends keep to no cadence.
+  Duration send_time_{};      // Of recent turns.
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;

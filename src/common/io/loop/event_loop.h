@@ -7,6 +7,7 @@
 
 #include "common/io/loop/loop.h"
 #include "common/io/loop/pacer.h"
+#include "common/io/loop/periods.h"
 #include "common/io/security/credentials.h"
 
 namespace weir::io {
@@ -47,7 +48,10 @@ class EventLoop : public Loop {
   // Has those loops carry the connections that this one shares with other lanes. Only before any of
   // them turns. They must be turned by Run(), and none destroyed until all have stopped.
   void UseNetworkLoops(std::vector<EventLoop*> loops) {
-    for (EventLoop* loop : loops) loop->relays_ = true;
+    for (EventLoop* loop : loops) {
+      loop->relays_ = true;
+      loop->periods_ = loops.front()->periods_;
+    }
     network_loops_ = std::move(loops);
   }
   // One of those, or else this loop.
@@ -64,6 +68,7 @@ class EventLoop : public Loop {
 
   // Short enough for a memory node's answers to reach a paced lane by its next turn.
   Pacer pacer_{500us};
+  std::shared_ptr<Periods> periods_ = std::make_shared<Periods>();
   Shortcut shortcut_;
   std::vector<EventLoop*> network_loops_;
   bool relays_ = false;

@@ -18,8 +18,6 @@ namespace {
 constexpr size_t kParcelSize = 256 * kKiB;
 // A loop's own bytes reach it in the same turn, but only so often, or a turn might never end.
 constexpr int kEchoCountMax = 4;
-// A network loop parses nothing, so its pacer counts this many bytes as a request.
-constexpr size_t kRequestSize = 128;
 
 class LocalStream;
 
@@ -136,9 +134,6 @@ class LocalStream final : public RelayEnd, Watcher {
   void Forward(std::string_view bytes, Duration age) override {
     Output().Append(bytes);
     output_age_ = age;
-    uncounted_size_ += bytes.size();
-    own_.loop.CountRequest(uncounted_size_ / kRequestSize);
-    uncounted_size_ %= kRequestSize;
   }
 
   bool AwaitDrain() override {
@@ -260,7 +255,6 @@ class LocalStream final : public RelayEnd, Watcher {
   End& peer_;
   bool connected_;
   Duration output_age_{};
-  size_t uncounted_size_ = 0;
   Receiver* receiver_ = nullptr;
   Buffer output_;
   Buffer unused_;   // Input that the receiver has not used.

@@ -39,6 +39,8 @@ FileDescriptor NewSocket(const SocketAddress& address) {
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // On outgoing sockets too, so that their ports never keep a restarting node from listening.
   if (created) SetOption(created, SOL_SOCKET, SO_REUSEADDR, 1);
+  // Accepted sockets inherit it.
+  if (created) SetOption(created, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   return created;
 }
 
@@ -116,8 +118,6 @@ absl::StatusOr<FileDescriptor> Listen(const SocketAddress& address) {
       listen(socket.get(), kBacklog) != 0) {
     return SocketError(errno);
   }
-  // Accepted sockets inherit it.
-  SetOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   return socket;
 }
 
