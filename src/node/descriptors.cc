@@ -10,7 +10,8 @@ namespace {
 
 // Ports, folders, etcd, small files, and the loops that every node has.
 constexpr size_t kNodeNeed = 40;
-constexpr size_t kLoopNeed = 4;
+// A lane and its network loop.
+constexpr size_t kLoopNeed = 7;
 // Two loops, and one file for each of its threads, jobs and copies from peers.
 constexpr size_t kMemoryLaneNeed = 32;
 // The journal keeps its spare files open: so many, and more once they are of the largest size.

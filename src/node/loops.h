@@ -22,18 +22,16 @@ class Loops {
     return threads_.back().loop();
   }
 
-  // One of `count` lanes. As many network loops carry their shared connections.
-  io::EventLoop& AddLane(uint32_t index, uint32_t count, Duration turn_spacing) {
-    while (network_loops_.size() < count) {
-      network_loops_.push_back(&Add("network-" + std::to_string(network_loops_.size())));
-      network_loops_.back()->set_turn_spacing(turn_spacing);
+  // A crew of `count` lanes, numbered from `first`.
+  std::vector<io::EventLoop*> AddLanes(uint32_t first, uint32_t count, Duration turn_spacing) {
+    std::vector<io::EventLoop*> lanes;
+    for (uint32_t index = first; index < first + count; ++index) {
+      lanes.push_back(&Add("lane-" + std::to_string(index)));
+      lanes.back()->set_turn_spacing(turn_spacing);
     }
-    io::EventLoop& lane = Add("lane-" + std::to_string(index));
-    lane.set_turn_spacing(turn_spacing);
-    lane.UseNetworkLoops(network_loops_);
-    return lane;
+    io::EventLoop::FormCrew(lanes);
+    return lanes;
   }
-  const std::vector<io::EventLoop*>& network_loops() const { return network_loops_; }
 
   // For leases, which must be on time however busy the machine is.
   io::EventLoop& AddUrgent(std::string thread_name) {
@@ -66,7 +64,6 @@ class Loops {
  private:
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
-  std::vector<io::EventLoop*> network_loops_;
   std::jthread rereader_ = io::KeepRereading({credentials_.secret, credentials_.password},
                                              credentials_.users, credentials_.tls);
 };

@@ -53,11 +53,10 @@ class ComputeNode final : public Node {
     self.role = control::Role::kCompute;
     self.resp = PublicAddress(node, options_.resp, redis_port_->port());
     lease_holder_.emplace(loops_.AddUrgent("lease"), directory_, self.name, options_.lease_timeout);
-    for (uint32_t lane = 0; lane < node.lanes; ++lane) AddLane({self.name, lane, self.address});
-    for (uint32_t lane = 0; lane < options_.resp_lanes; ++lane) {
-      ServeRedis(AddLoop({self.name, node.lanes + lane, self.address}, options_.resp_lanes),
-                 self.address);
+    for (io::EventLoop* loop : AddLoops(node.lanes, self)) {
+      AddLane(*loop, {self.name, static_cast<uint32_t>(lanes_.size()), self.address});
     }
+    for (io::EventLoop* loop : AddLoops(options_.resp_lanes, self)) ServeRedis(*loop, self.address);
 
     // As a crash, so that a supervisor starts the node again, and so that it hands nothing over.
     application.on_retired = EndAtOnce;
@@ -73,9 +72,7 @@ class ComputeNode final : public Node {
                             .greeting_time = node.access.credentials.tls ? kTlsGreetingTime : 0ns},
                         *membership_, directory_,
                         [this](bool draining) { lease_holder_->SetReluctant(draining); });
-    std::vector<io::Loop*> lane_loops = lane_loops_;
-    std::ranges::copy(loops_.network_loops(), std::back_inserter(lane_loops));
-    for (io::Loop* loop : lane_loops) lease_holder_->lease_periods().Watch(*loop);
+    for (io::Loop* loop : lane_loops_) lease_holder_->lease_periods().Watch(*loop);
     lease_holder_->lease_periods().WatchDoor(door_);
     // Nobody is answered until the node takes writes, so that none takes it for ready too soon.
     absl::Status opened;
@@ -84,7 +81,7 @@ class ComputeNode final : public Node {
       opened = redis_port_->Open();
     });
     WEIR_TRY(opened);
-    hang_watch_.emplace(std::move(lane_loops));
+    hang_watch_.emplace(lane_loops_);
     serving_ = true;
     spdlog::info(
         "compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes, memory budget {}",
@@ -172,22 +169,24 @@ class ComputeNode final : public Node {
     }
   }
 
-  // One of `count` of its kind.
-  io::EventLoop& AddLoop(const LaneId& lane_id, uint32_t count) {
-    io::EventLoop& loop = loops_.AddLane(lane_id.lane, count, options_.turn_spacing);
-    lane_loops_.push_back(&loop);
-    loop.set_shortcut([this, &loop, lane_id](const io::Endpoint& endpoint) {
-      const bool own = endpoint.address == lane_id.address &&
-                       (endpoint.node.empty() || endpoint.node == lane_id.node);
-      return own ? DialWithin(loop, endpoint) : nullptr;
-    });
-    return loop;
+  std::vector<io::EventLoop*> AddLoops(uint32_t count, const control::Member& self) {
+    auto loops = loops_.AddLanes(lane_loops_.size(), count, options_.turn_spacing);
+    for (io::EventLoop* loop : loops) {
+      lane_loops_.push_back(loop);
+      loop->set_shortcut(
+          [this, loop, name = self.name, address = self.address](const io::Endpoint& endpoint) {
+            const bool own =
+                endpoint.address == address && (endpoint.node.empty() || endpoint.node == name);
+            return own ? DialWithin(*loop, endpoint) : nullptr;
+          });
+    }
+    return loops;
   }
 
-  void AddLane(const LaneId& lane_id) {
+  void AddLane(io::EventLoop& loop, const LaneId& lane_id) {
     const NodeOptions& node = options_.node;
     Lane& lane = lanes_.emplace_back();
-    lane.loop = &AddLoop(lane_id, node.lanes);
+    lane.loop = &loop;
     lane.withdrawals = std::make_unique<owner::ForbiddenWithdrawals>(*lane.loop);
     lane.owner =
         owner::Service::Create(*lane.loop, directory_, *lease_holder_,

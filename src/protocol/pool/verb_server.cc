@@ -19,9 +19,11 @@ constexpr size_t kHeldBytesMax = 4 * kMiB;
 constexpr size_t kHeldRepliesMax = 65536;
 // Past this, a connection's batches share the next call, so a stalled disk costs no memory.
 constexpr size_t kDurabilityCallsMax = 1024;
-// On a busy loop, a batch's reply waits for so many turns to share a packet with the disk's news.
+// Under load, a batch's reply waits to share a packet with the disk's news: for so many turns of a
+// busy loop, or as long as it may if the batch shows that its owner is busy.
 constexpr int kDiskWaitTurnCount = 3;
 constexpr Duration kDiskWaitMax = 1500us;
+constexpr size_t kBusyBatchSize = 4 * kKiB;
 // For pacing. The count of verbs would not do: it falls as the owners' turns grow longer.
 constexpr size_t kRequestSize = 256;
 
@@ -155,7 +157,9 @@ class Connection final : rpc::Channel::Receiver {
     replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
       outcome = ExecuteBatch(context_.regions, batch, context_.loop.ExactNow(), results);
       const Duration patience =
-          std::min(kDiskWaitTurnCount * context_.loop.spacing(), kDiskWaitMax);
+          batch.size() >= kBusyBatchSize
+              ? kDiskWaitMax
+              : std::min(kDiskWaitTurnCount * context_.loop.spacing(), kDiskWaitMax);
       return outcome == BatchOutcome::kAwaitsDisk ? patience : 0ns;
     });
     if (outcome == BatchOutcome::kAwaitsDisk) ++batches_without_call_;

@@ -54,13 +54,11 @@ class Proxy final : public Node {
     WEIR_TRY(Blame("--metrics", metrics_.Open(node.metrics)));
     WEIR_TRY(port_.Reserve(options_.resp));
     std::vector<io::Loop*> lanes;
-    for (uint32_t lane = 0; lane < node.lanes; ++lane) {
-      io::EventLoop& loop = loops_.AddLane(lane, node.lanes, options_.turn_spacing);
-      port_.AddLane(loop, options_.nodes, lease_periods_,
+    for (io::EventLoop* loop : loops_.AddLanes(0, node.lanes, options_.turn_spacing)) {
+      port_.AddLane(*loop, options_.nodes, lease_periods_,
                     {.node_name = node.name, .allow_flush = options_.allow_flush});
-      lanes.push_back(&loop);
+      lanes.push_back(loop);
     }
-    std::ranges::copy(loops_.network_loops(), std::back_inserter(lanes));
     for (io::Loop* loop : lanes) lease_periods_.Watch(*loop);
     lease_periods_.WatchDoor(door_);
     loops_.Start();

@@ -9,6 +9,7 @@
 #include "common/base/check.h"
 #include "common/base/clock.h"
 #include "common/base/counter.h"
+#include "common/io/loop/crew.h"
 #include "common/io/net/connection_pool.h"
 
 namespace weir::io {
@@ -29,14 +30,13 @@ constexpr int kInputTimePerSendTime = 3;
 // With many peers, a period lasts this long for each of its sends. Virtual networks may carry only
 // some tens of thousands of packets a second for each machine, and delay all of them past that.
 constexpr Duration kTimePerSend = 100us;
-// What a network loop reads at one poll, its lanes have answered by the next.
-constexpr int kRelayPollCount = 4;
 constexpr Duration kBusyMemory = 500ms;
 // The rest of a longer turn is a stall.
 constexpr Duration kBusyTurnMax = 10ms;
 
 // No watcher has so low an id.
 constexpr uint64_t kCrowdId = 1;
+constexpr uint64_t kNetworkLoopId = 2;
 
 Counter turn_count("weir_loop_turns_total", "Turns of all event loops.");
 
@@ -66,6 +66,15 @@ std::unique_ptr<EventLoop> EventLoop::Create(Credentials credentials) {
   return *std::move(loop);
 }
 
+void EventLoop::FormCrew(std::span<EventLoop* const> lanes) {
+  if (lanes.size() < 2) return;
+  const auto crew = std::make_shared<Crew>(lanes);
+  for (size_t seat = 0; seat < lanes.size(); ++seat) {
+    EpollLoop::Of(*lanes[seat]).crew_ = crew;
+    EpollLoop::Of(*lanes[seat]).seat_ = seat;
+  }
+}
+
 EpollLoop::EpollLoop(Credentials credentials)
     : EventLoop(RandomSeed()),
       credentials_(std::move(credentials)),
@@ -89,6 +98,17 @@ absl::Status EpollLoop::Start() {
   return absl::OkStatus();
 }
 
+void EpollLoop::StartAsNetworkLoop(EpollLoop& home) {
+  relays_ = true;
+  epoll_event ring{.events = EPOLLIN, .data = {.u64 = kNetworkLoopId}};
+  Require(Start().ok() && epoll_ctl(home.epoll_.get(), EPOLL_CTL_ADD, epoll_.get(), &ring) == 0,
+          "cannot create an event loop");
+}
+
+EpollLoop& EpollLoop::NetworkLoop(size_t choice) {
+  return crew_ ? crew_->network_loop(choice) : *this;
+}
+
 Duration EpollLoop::Uptime() const {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
@@ -102,7 +122,7 @@ uint64_t EpollLoop::WallTime() const {
 std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
   if (auto stream = shortcut_ ? shortcut_(endpoint) : nullptr) return stream;
   if (!has_many_peers()) return connections_->Dial(endpoint, Sharing::kOneLane);
-  EpollLoop& carrier = Of(NetworkLoop(std::hash<std::string>()(endpoint.address)));
+  EpollLoop& carrier = NetworkLoop(std::hash<std::string>()(endpoint.address));
   if (&carrier == this) return connections_->Dial(endpoint, Sharing::kAllLanes);
   return carrier.connections().DialFor(*this, endpoint);
 }
@@ -147,37 +167,43 @@ void EpollLoop::Run() {
                    (kBusyMemory + (turn_end - last_end)));
     const Duration spacing =
         pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
-    const Duration for_sends =
-        std::min(TimeForSends() / (relays() ? kRelayPollCount : 1), pacer_.spacing_max());
-    set_spacing(std::max(spacing / (spacing_halved() ? 2 : 1), for_sends));
+    paced_spacing_ = spacing / (spacing_halved() ? 2 : 1);
   }
   period_length_ = 0ns;
   RenewSends();
   FlushAll();
   connections_->StopServing();
+  if (crew_) crew_->Leave(seat_);
   stall_watch_.reset();
   stopping_ = false;
 }
 
-Duration EpollLoop::TimeForSends() const {
-  if (!has_many_peers()) return 0ns;
-  return std::min(periods_->send_count() * kTimePerSend, pacer_.spacing_max() * 5 / 2);
+bool EpollLoop::has_backlog() const {
+  return has_own_backlog() || (crew_ && crew_->Deadline(seat_) == Instant::min());
 }
 
-Duration EpollLoop::PeriodLength() const {
+Periods& EpollLoop::periods() {
+  return crew_ && has_many_peers() ? crew_->periods() : own_periods_;
+}
+
+Duration EpollLoop::PeriodLength() {
   if (!running()) return 0ns;
+  const Duration debt = periods().debt();
   // Short turns must not cost a loop that is behind more sends than long ones would.
-  const Duration least = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
-  const Duration length = urgent() ? TimeForSends() / 2 : std::max(least, TimeForSends());
+  const Duration least = std::max(paced_spacing_, has_backlog() ? pacer_.spacing_max() / 2 : 0ns);
+  const Duration length = urgent() ? debt / 2 : std::max(least, debt);
   return length > kSpacingMin ? length : 0ns;
 }
 
 bool EpollLoop::AwaitPoll() {
   period_length_ = PeriodLength();
-  const Instant period_end = period_start_ + period_length_;
-  // The last poll of a period comes with its end.
-  const bool is_last = !has_many_peers() || period_end - poll_start_ < spacing() * 3 / 2;
-  const Instant due = is_last ? period_end : poll_start_ + spacing();
+  const int64_t poll_count =
+      1 + (period_length_ - 1ns) / std::max(pacer_.spacing_max(), kSpacingMin);
+  set_spacing(std::max(paced_spacing_, periods().debt()) / poll_count);
+  if (period_length_ == 0ns) return true;
+  const int64_t polled_count = 1 + (poll_start_ - period_start_) * poll_count / period_length_;
+  const Instant due =
+      period_start_ + period_length_ * std::min(polled_count, poll_count) / poll_count;
   if (Now() >= due) return true;
   if (has_backlog() || (hurried() && (!urgent() || next_deadline() <= Now()))) return false;
   // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
@@ -187,17 +213,25 @@ bool EpollLoop::AwaitPoll() {
 }
 
 void EpollLoop::FollowPeriods() {
-  poll_start_ = now();
-  // Another loop may have sent meanwhile.
-  if (relays()) period_length_ = PeriodLength();
-  const bool is_over = now() >= period_start_ + period_length_;
-  if (is_over) periods_->End(period_start_, now());
-  const Instant start = periods_->start();
-  if (std::exchange(period_start_, start) != start || is_over) RenewSends();
+  Periods& periods = this->periods();
+  const Instant start = periods.start();
+  if (start != period_start_) period_length_ = PeriodLength();
+  const Duration overtime = now() - start - period_length_;
+  if (overtime >= 0ns) {
+    const Duration owed = has_many_peers() ? periods.send_count() * kTimePerSend : 0ns;
+    const Duration debt = std::clamp(owed - overtime, 0ns, pacer_.spacing_max() * 5 / 2);
+    if (periods.End(start, now(), debt) && &periods != &own_periods_) crew_->HoldSends(now());
+  }
+  if (const Instant latest = periods.start(); latest != period_start_ || overtime >= 0ns) {
+    period_start_ = latest;
+    period_length_ = PeriodLength();
+    RenewSends();
+    totals_.Add(LoopTotals::kPeriods);
+  }
+  poll_start_ = std::max(now(), period_start_);
 }
 
 void EpollLoop::RenewSends() {
-  totals_.Add(LoopTotals::kPeriods);
   ++period_;
   for (const uint64_t id : held_) {
     if (Watcher** watcher = watchers_.Find(id)) {
@@ -213,13 +247,37 @@ void EpollLoop::Stop() {
 }
 
 void EpollLoop::WaitAndTurn(Instant deadline, bool polls) {
-  if (!held_.empty()) deadline = std::min(deadline, period_start_ + period_length_);
+  if (!held_.empty()) deadline = std::min(deadline, period_end());
+  if (crew_) deadline = std::min(deadline, std::max(crew_->Deadline(seat_), now()));
+  const bool reads = polls || has_backlog();
   const Instant due = has_backlog() ? now() : std::min(deadline, next_deadline());
-  const auto ready = polls || has_backlog() ? Wait(due) : std::span<epoll_event>();
+  const auto ready = reads ? Wait(due) : std::span<epoll_event>();
+  inbox_.NoteAwake();
   RefreshClock();
   turn_start_ = now();
+  if (crew_) crew_->BeginTurn(seat_);
   if (polls) FollowPeriods();
   if (stall_watch_) stall_watch_->OnTurnBegun(due);
+  const auto is_ring = [](const epoll_event& event) { return event.data.u64 == kNetworkLoopId; };
+  if (crew_ && reads) crew_->Receive(seat_, std::ranges::any_of(ready, is_ring));
+  const Instant end = Work(ready);
+  turn_count.Add();
+  if (stall_watch_) stall_watch_->OnTurnEnded(end);
+}
+
+Instant EpollLoop::TurnFor(EpollLoop& lane, bool polls) {
+  turner_ = &lane;
+  period_length_ = lane.period_length_;
+  const auto ready = polls ? Wait(Instant()) : std::span<epoll_event>();
+  RefreshClock();
+  Work(ready);
+  // Streams that have just drained say so in deferred tasks.
+  if (next_deadline() <= now()) Work({});
+  inbox_.PrepareToSleep();
+  return has_own_backlog() ? Instant::min() : next_deadline();
+}
+
+Instant EpollLoop::Work(std::span<const epoll_event> ready) {
   fell_short_ = false;
   if (ready.size() == kEventCountMax) NoteInputLeft();
   HandleInput(ready);
@@ -230,8 +288,7 @@ void EpollLoop::WaitAndTurn(Instant deadline, bool polls) {
   // A turn whose sends were held says nothing about their cost.
   send_time_ = std::max(end - sends_start, send_time_ * 3 / 4);
   NoteBacklog(!revisits_.empty() || !crowd_ready_.empty());
-  turn_count.Add();
-  if (stall_watch_) stall_watch_->OnTurnEnded(end);
+  return end;
 }
 
 std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
@@ -337,7 +394,8 @@ void EpollLoop::ServeCrowd(Instant end) {
 
 void EpollLoop::PostSoon(EpollLoop& to, Task task) {
   to.inbox_.Put(std::move(task));
-  if (std::ranges::count(unrung_, &to) == 0) unrung_.push_back(&to);
+  // The crew turns a network loop at the end of a lane's turn.
+  if (!to.relays() && std::ranges::count(unrung_, &to) == 0) unrung_.push_back(&to);
 }
 
 void EpollLoop::RingDoorbells() {
@@ -366,6 +424,7 @@ void EpollLoop::FlushAll() {
     }
   }
   dirty_.clear();
+  if (crew_) crew_->EndTurn(seat_);
 }
 
 Watcher::~Watcher() {

@@ -11,6 +11,7 @@
 #include "common/io/loop/event_loop.h"
 #include "common/io/loop/inbox.h"
 #include "common/io/loop/loop_totals.h"
+#include "common/io/loop/periods.h"
 #include "common/io/loop/stall_watch.h"
 #include "common/io/loop/thread_pool.h"
 #include "common/io/net/handshake_triage.h"
@@ -19,6 +20,7 @@
 namespace weir::io {
 
 class ConnectionPool;
+class Crew;
 class Watcher;
 
 // The only EventLoop, as this folder's sockets see it. Descriptors are level-triggered, so one
@@ -29,8 +31,7 @@ class Watcher;
 //
 // A busy loop keeps a cadence: it spaces its polls, and sends on a socket once in a period. Timers
 // and left-over input add turns, but no packets. With few peers each poll begins a period. With
-// many, a period grows with its sends and has several polls, so that little input is left to be
-// handled just before those sends.
+// many, a period grows with the sends of the one before, and may have several polls.
 //
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
@@ -57,8 +58,12 @@ class EpollLoop final : public EventLoop {
   // Posts to another loop, and wakes that only once this one's deferred tasks have run.
   void PostSoon(EpollLoop& to, Task task);
 
-  // Whether Run() is turning it.
-  bool running() const { return stall_watch_.has_value(); }
+  // Whether Run() is turning it, or the lane that turns it.
+  bool running() const { return turner_->stall_watch_.has_value(); }
+  // Whether it is a network loop.
+  bool relays() const { return relays_; }
+  // One of its crew's, or else this loop.
+  EpollLoop& NetworkLoop(size_t choice);
   bool urgent() const { return now() < hurried_until(); }
   // Only a loop that has many shares a connection, so those that carry one know it too.
   void NoteManyPeers() { NotePeerCount(kFewPeersMax + 1); }
@@ -79,8 +84,8 @@ class EpollLoop final : public EventLoop {
     fell_short_ |= fell_short;
   }
   // Bytes of Weir's own protocol are about to leave on one socket.
-  void CountSend() { periods_->CountSend(); }
-  LoopTotals& totals() { return totals_; }
+  void CountSend() { turner_->periods().CountSend(); }
+  LoopTotals& totals() { return turner_->totals_; }
   Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
   // in a storm those that have begun would all time out behind them.
@@ -94,6 +99,8 @@ class EpollLoop final : public EventLoop {
   size_t& kept_capacity() { return kept_capacity_; }
 
  private:
+  friend class Crew;
+  friend class EventLoop;
   friend class Watcher;
 
   // Also the most that one stream reads in a turn.
@@ -103,17 +110,27 @@ class EpollLoop final : public EventLoop {
   static constexpr size_t kCrowdSizeMax = 1 * kMiB;
   static constexpr size_t kLeanRation = 8 * kKiB;
 
-  // How long the present period must last for the sends that it has had.
-  Duration TimeForSends() const;
-  Duration PeriodLength() const;
+  // For a network loop. Its events wake `home`.
+  void StartAsNetworkLoop(EpollLoop& home);
+  // One turn, which waits for nothing. Returns when it needs the next: see Crew::Deadline().
+  Instant TurnFor(EpollLoop& lane, bool polls);
+
+  Periods& periods();
+  Duration PeriodLength();
+  Instant period_end() const { return period_start_ + period_length_; }
   // Sleeps until the next poll is due, unless there is work. Returns whether it is.
   bool AwaitPoll();
-  // Begins the next period if this one is over, or joins the one that another loop has begun.
+  // Begins the next period if this one is over, or joins the one that another lane has begun.
   void FollowPeriods();
   // Gives each socket its next send.
   void RenewSends();
-  bool has_backlog() const { return (fell_short_ && running()) || !revisits_.empty() || behind(); }
+  bool has_own_backlog() const {
+    return (fell_short_ && running()) || !revisits_.empty() || behind();
+  }
+  bool has_backlog() const;
   void WaitAndTurn(Instant deadline, bool polls);
+  // All of a turn that follows its poll. Returns when it ended.
+  Instant Work(std::span<const epoll_event> ready);
   std::span<epoll_event> Wait(Instant deadline);
   // Lists the watchers to visit, by rank. Returns whether the crowd is among them.
   bool ListVisits(std::span<const epoll_event> ready);
@@ -128,6 +145,10 @@ class EpollLoop final : public EventLoop {
   void FlushAll();
 
   const Credentials credentials_;
+  std::shared_ptr<Crew> crew_;  // It outlasts the inbox, whose tasks may own its streams.
+  size_t seat_ = 0;
+  bool relays_ = false;
+  EpollLoop* turner_ = this;  // For a network loop, the lane that turns it or last did.
   FileDescriptor epoll_;
   FileDescriptor crowd_epoll_;
   size_t crowd_size_ = 0;  // Moved in this turn.
@@ -145,6 +166,8 @@ class EpollLoop final : public EventLoop {
   bool fell_short_ = false;
   uint64_t period_ = 1;
   Instant turn_start_;
+  Periods own_periods_;
+  Duration paced_spacing_{};
   Instant poll_start_;
   Instant period_start_;
   Duration period_length_{};  // 0 if sends keep to no cadence.

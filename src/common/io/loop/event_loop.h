@@ -4,10 +4,10 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "common/io/loop/loop.h"
 #include "common/io/loop/pacer.h"
-#include "common/io/loop/periods.h"
 #include "common/io/security/credentials.h"
 
 namespace weir::io {
@@ -45,20 +45,9 @@ class EventLoop : public Loop {
   // Dial() asks this first, and uses TCP if it returns null.
   using Shortcut = std::function<std::unique_ptr<Stream>(const Endpoint&)>;
   void set_shortcut(Shortcut shortcut) { shortcut_ = std::move(shortcut); }
-  // Has those loops carry the connections that this one shares with other lanes. Only before any of
-  // them turns. They must be turned by Run(), and none destroyed until all have stopped.
-  void UseNetworkLoops(std::vector<EventLoop*> loops) {
-    for (EventLoop* loop : loops) {
-      loop->relays_ = true;
-      loop->periods_ = loops.front()->periods_;
-    }
-    network_loops_ = std::move(loops);
-  }
-  // One of those, or else this loop.
-  EventLoop& NetworkLoop(size_t choice) {
-    return network_loops_.empty() ? *this : *network_loops_[choice % network_loops_.size()];
-  }
-  bool relays() const { return relays_; }
+  // Has these lanes share their connections: see Crew. Only before any of them turns. None may be
+  // destroyed until all have stopped.
+  static void FormCrew(std::span<EventLoop* const> lanes);
 
   // A connection without Weir's handshake. It still uses TLS if the credentials have that.
   virtual std::unique_ptr<Stream> DialPlain(const std::string& address) = 0;
@@ -68,10 +57,7 @@ class EventLoop : public Loop {
 
   // Short enough for a memory node's answers to reach a paced lane by its next turn.
   Pacer pacer_{500us};
-  std::shared_ptr<Periods> periods_ = std::make_shared<Periods>();
   Shortcut shortcut_;
-  std::vector<EventLoop*> network_loops_;
-  bool relays_ = false;
   Turning turning_ = Turning::kSteadily;
 };
 

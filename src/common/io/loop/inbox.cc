@@ -56,7 +56,7 @@ bool Inbox::PrepareToSleep() {
 }
 
 void Inbox::Run() {
-  sleep_.store(0, std::memory_order_relaxed);
+  NoteAwake();
   if (newest_ != nullptr) Drain([](Task& task) { task(); });
 }
 

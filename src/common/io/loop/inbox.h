@@ -21,6 +21,7 @@ class Inbox {
   // Its two halves, for a poster whom the loop outlives.
   void Put(Task task);
   void Ring();
+  bool empty() const { return newest_ == nullptr; }
 
   // The rest is for the loop's thread.
 
@@ -28,6 +29,8 @@ class Inbox {
   const FileDescriptor& doorbell() const { return doorbell_; }
   // False if tasks are waiting. Otherwise the next Post() rings the doorbell.
   bool PrepareToSleep();
+  // Posts need not ring it any more.
+  void NoteAwake() { sleep_.store(0, std::memory_order_relaxed); }
   // Runs the tasks posted so far.
   void Run();
 

@@ -9,18 +9,16 @@ namespace {
 
 using testing::HasSubstr;
 
-// Two lanes on each side. The parameter says whether they are loops behind a network loop, or else
-// all one loop. One thread turns them all.
+// Two lanes on each side. The parameter says whether they are a crew, or else both one loop. One
+// thread turns them all.
 class Shared : public testing::TestWithParam<bool> {
  protected:
   struct Process {
     Process() {
-      for (const auto& lane : lanes)
-        lane->UseNetworkLoops({GetParam() ? network.get() : lane.get()});
+      if (GetParam()) EventLoop::FormCrew(std::array{&lane(0), &lane(1)});
     }
-    EventLoop& lane(size_t index) { return GetParam() ? *lanes.at(index) : *network; }
+    EventLoop& lane(size_t index) { return *lanes.at(GetParam() ? index : 0); }
 
-    std::unique_ptr<EventLoop> network = EventLoop::Create();
     std::array<std::unique_ptr<EventLoop>, 2> lanes{EventLoop::Create(), EventLoop::Create()};
   };
   struct Ends {
@@ -28,16 +26,20 @@ class Shared : public testing::TestWithParam<bool> {
     TestPeer& served;
   };
 
-  ~Shared() override {
+  ~Shared() override { StopNetworkLoops(); }
+
+  void StopNetworkLoops() {
     for (Process* process : {&caller_, &node_}) {
-      EpollLoop::Of(*process->network).connections().StopServing();
+      for (const size_t index : {0, 1}) {
+        EpollLoop::Of(process->lane(0)).NetworkLoop(index).connections().StopServing();
+      }
     }
   }
 
   void Turn() {
     for (Process* process : {&caller_, &node_}) {
-      for (EventLoop* loop : {process->network.get(), &process->lane(0), &process->lane(1)}) {
-        if (loop != hung_) loop->Turn(20us);
+      for (EventLoop* loop : {&process->lane(0), &process->lane(1)}) {
+        if (std::ranges::count(hung_, loop) == 0) loop->Turn(20us);
       }
     }
   }
@@ -92,15 +94,15 @@ class Shared : public testing::TestWithParam<bool> {
   Process caller_;
   Process node_;
   size_t peer_count_ = EventLoop::kFewPeersMax + 1;
-  EventLoop* hung_ = nullptr;
+  std::vector<EventLoop*> hung_;
   std::unique_ptr<Listener> listener_ =
-      *Listener::Open(*node_.network, "127.0.0.1:0", {}, [this](const Listener::Guest& guest) {
+      *Listener::Open(node_.lane(0), "127.0.0.1:0", {}, [this](const Listener::Guest& guest) {
         return Listener::Destination{&node_.lane(guest.lane), [this, guest](auto stream) {
                                        accepted_[guest.lane].emplace_back(std::move(stream));
                                      }};
       });
   std::deque<TestPeer> dialed_;
-  // By lane. Without a network loop, a connection's streams are not told apart.
+  // By lane. Without a crew, a connection's streams are not told apart.
   struct {
     std::deque<TestPeer>& operator[](uint32_t lane) { return lanes.at(GetParam() ? lane : 0); }
     std::array<std::deque<TestPeer>, 2> lanes;
@@ -114,11 +116,12 @@ TEST_P(Shared, WithFewPeersLanesNeedNoNetworkLoop) {
   const Ends first = Connect(0, 0);
   const Ends second = Connect(0, 1);
   EXPECT_EQ(Sockets().size(), 2);
-  for (const Process* process : {&caller_, &node_}) {
-    if (GetParam()) hung_ = process->network.get();
-    ExpectExchange(first);
-    ExpectExchange(second);
-  }
+  ExpectExchange(first);
+  ExpectExchange(second);
+  if (!GetParam()) return;
+  StopNetworkLoops();
+  ExpectExchange(first);
+  ExpectExchange(second);
 }
 
 TEST_P(Shared, AllLanesUseOneConnectionWhichEndsWithTheLastStream) {
@@ -141,7 +144,7 @@ TEST_P(Shared, ASpareHasAConnectionOfItsOwn) {
 TEST_P(Shared, ALaneThatDoesNotReadStopsOnlyItsOwnCallers) {
   const Ends stuck = Connect(0, 0);
   const Ends other = Connect(0, 1);
-  if (GetParam()) hung_ = &node_.lane(0);
+  if (GetParam()) hung_ = {&node_.lane(0)};
   stuck.served.stream->Pause(true);
   std::string bytes;
   for (size_t i = 0; bytes.size() < 16 * kMiB; ++i) bytes += fmt::format("{:1000}", i);
@@ -152,7 +155,7 @@ TEST_P(Shared, ALaneThatDoesNotReadStopsOnlyItsOwnCallers) {
   ExpectExchange(other);
   EXPECT_GT(stuck.caller.stream->unsent(), 8 * kMiB);
 
-  hung_ = nullptr;
+  hung_.clear();
   stuck.served.stream->Pause(false);
   ASSERT_TRUE(TurnUntil([&] {
     return stuck.served.received.size() == bytes.size() && stuck.caller.drained_count > 0;
@@ -182,10 +185,10 @@ TEST_P(Shared, InputKeepsItsAgeOnTheWayToItsLane) {
     return bytes.size();
   };
   for (int i = 0; i < 100 && age < 45ms; ++i) {
-    hung_ = &node_.lane(1);
+    hung_ = {&node_.lane(1)};
     ends.caller.stream->Output().Append("x");
     TurnFor(50ms);
-    hung_ = nullptr;
+    hung_.clear();
     TurnFor(0ms);
   }
   EXPECT_GE(age, 45ms);
@@ -230,13 +233,13 @@ TEST_P(Shared, AStreamThatReplacesASilentOneGetsANewConnection) {
   const Ends silent = Connect(0, 0);
   const Ends other = Connect(1, 1);
   TurnFor(1ms);
-  hung_ = node_.network.get();
+  hung_ = {&node_.lane(0), &node_.lane(1)};
   silent.caller.stream->Output().Append("anybody there?");
   TurnFor(60ms);
   silent.caller.stream.reset();
   Dial(0, 0);
   ASSERT_TRUE(TurnUntil([&] { return Sockets().size() == 2; }));
-  hung_ = nullptr;
+  hung_.clear();
   ExpectExchange(other);
 }
 

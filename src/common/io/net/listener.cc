@@ -59,6 +59,7 @@ class Acceptor final : Watcher {
   };
 
   void OnEvents(uint32_t /*events*/) override {
+    if (port_.guard.on_knock) port_.guard.on_knock();
     // The lowest free number is always given out, so the top ones stay free whatever the quotas.
     const size_t first_reserved = DescriptorCountMax() / 16 * 15;
     for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
@@ -167,17 +168,17 @@ class Acceptor final : Watcher {
 
   void HandOver(Destination first, Connection connection, const Listener::Guest& guest,
                 Sharing sharing) {
-    EpollLoop& loop = EpollLoop::Of(
-        sharing == Sharing::kOneLane ? *first.loop : first.loop->NetworkLoop(guest_count_++));
+    EpollLoop& lane = EpollLoop::Of(*first.loop);
+    EpollLoop& loop = sharing == Sharing::kOneLane ? lane : lane.NetworkLoop(guest_count_++);
     Multiplexer::Host host{
         .is_open = [open = port_.open] { return open->load(); },
         .accept =
-            [&loop, first = std::move(first), guest, choose = port_.choose](uint32_t lane,
+            [&loop, first = std::move(first), guest, choose = port_.choose](uint32_t index,
                                                                             auto stream) {
               loop.connections().Deliver(
                   std::move(stream),
                   first.loop == &loop ? first
-                                      : choose({guest.service, lane, guest.trusted, guest.login}));
+                                      : choose({guest.service, index, guest.trusted, guest.login}));
             }};
     if (guest.login) {
       host.login_has_lapsed = [login = *guest.login,

@@ -30,17 +30,18 @@ class Listener {
   };
 
   // For Weir's own protocols. Port 0 picks a free one. An error names the address and the cause.
-  // All of a connection's streams go to the destination of its first. But if that loop has network
-  // loops, `choose` is asked again for each stream, on one of their threads.
+  // All of a connection's streams go to the destination of its first. But if that loop is in a
+  // crew, `choose` is asked again for each stream, on the thread of one of its lanes.
   static absl::StatusOr<std::unique_ptr<Listener>> Open(
       EventLoop& loop, const std::string& address, Credentials credentials,
       std::function<Destination(const Guest&)> choose);
   // What guards a port that has no handshake of Weir's.
   struct Guard {
-    Credentials credentials;  // Only their TLS counts.
-    std::string tls_demand;   // For a caller that does not speak it, in the port's protocol.
-    CallerKind kind;          // Clients, unless given.
-    std::string refusal;      // For a client that is past the quota, if there is no TLS.
+    Credentials credentials;         // Only their TLS counts.
+    std::string tls_demand;          // For a caller that does not speak it, in the port's protocol.
+    CallerKind kind;                 // Clients, unless given.
+    std::string refusal;             // For a client that is past the quota, if there is no TLS.
+    std::function<void()> on_knock;  // If given, it runs before callers are accepted.
   };
   static absl::StatusOr<std::unique_ptr<Listener>> OpenPlain(EventLoop& loop,
                                                              const std::string& address,

@@ -51,7 +51,6 @@ struct Pair {
   // Not a Status, whose copies share a count that TSan cannot see into.
   absl::StatusCode close_code = absl::StatusCode::kUnavailable;
   std::string close_message = "the peer closed the connection";
-  Instant hurried_until;  // Of a lane, for its network loop.
 };
 
 // It is a watcher without a socket, so that it shares the loop's turns as sockets do.
@@ -174,7 +173,6 @@ class LocalStream final : public RelayEnd, Watcher {
     peer_.input_size += output_.size();
     peer_.input.push_back(
         {std::exchange(output_, std::move(peer_.spare)), own_.loop.now() - output_age_});
-    if (peer_.loop.relays() && own_.loop.urgent()) pair_->hurried_until = own_.loop.hurried_until();
     own_.backed_up |= paused_ || unsent() > 0;
   }
 
@@ -208,14 +206,12 @@ class LocalStream final : public RelayEnd, Watcher {
                          std::exchange(own_.backed_up, false);
     const bool input_ended = own_.input.empty() && std::exchange(peer_.finished, false);
     const bool was_connected = std::exchange(connected_, pair_->connected);
-    const Duration hurry = pair_->hurried_until - own_.loop.now();
     closed_ = peer_.gone && !more;
     const absl::Status reason =
         closed_ ? absl::Status(pair_->close_code, pair_->close_message) : absl::OkStatus();
     lock.unlock();
     if (closed_) connected_ &= was_connected;
     if (connected_ && !was_connected) Output();
-    if (own_.loop.relays() && hurry > 0ns) own_.loop.Hurry(hurry);
     if (more) Revisit();
     if (peer_drained) Call(peer_);
 
