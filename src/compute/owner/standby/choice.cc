@@ -36,6 +36,8 @@ std::vector<LaneId> ChooseStandbys(const LaneId& self, std::vector<RunningNode> 
   const auto shares_zone = [&](const RunningNode& node) { return node.zone == own.zone; };
   if (!std::ranges::all_of(nodes, shares_zone)) std::erase_if(nodes, shares_zone);
 
+  // Each further node that it sends to would cost all its lanes a packet in each period.
+  nodes.resize(std::min(nodes.size(), kCountPerNode));
   const size_t share = kCountPerNode / std::max<size_t>(own.lane_count, 1);
   const size_t count = std::min(nodes.size(), std::max(share, kCountPerLaneMin));
   std::vector<LaneId> standbys;

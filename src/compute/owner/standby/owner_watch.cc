@@ -11,7 +11,8 @@
 namespace weir::owner {
 namespace {
 
-// Each beat that was late enough for an alarm adds this share to the patience, and then fades.
+// Each beat that has used up most of the patience adds this share to it, and then fades. So the
+// patience rises above the usual delays before those raise an alarm.
 constexpr double kPatiencePerLateBeat = 0.1;
 constexpr std::chrono::duration<double> kFadingTime = 2s;
 // A busy lane that takes more ranges makes its own writes late too. Between these shares of its
@@ -47,7 +48,7 @@ void OwnerWatch::Serve(rpc::ReplyTo to, const wire::Cover& beat) {
   if (owner.heard_at) {
     const Duration gap = now - *owner.heard_at;
     owner.late_beat_count *= std::exp(-(gap / kFadingTime));
-    if (gap > owner.least_patience) ++owner.late_beat_count;
+    if (IsLate(owner, gap)) ++owner.late_beat_count;
   }
   owner.least_patience = beat.patience_us * 1us;
   owner.suspected_at.reset();
@@ -72,6 +73,10 @@ Duration OwnerWatch::PatienceWith(const Owner& owner) const {
   return duration_cast<Duration>(
       owner.least_patience *
       (1 + kPatienceWhenBusy * busyness + kPatiencePerLateBeat * owner.late_beat_count));
+}
+
+bool OwnerWatch::IsLate(const Owner& owner, Duration delay) const {
+  return delay > PatienceWith(owner) * 2 / 3;
 }
 
 void OwnerWatch::LookAt(Owner& owner, Instant time) {
@@ -143,7 +148,7 @@ void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRang
     const std::vector<std::string>& replicas = covered->second.route.range.replicas;
     const size_t prompt_count = std::ranges::count_if(
         replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
-    owner.counts_as_late |= std::cmp_greater(lag_us, owner.least_patience / 1us);
+    owner.counts_as_late |= IsLate(owner, std::min<uint64_t>(lag_us, UINT32_MAX) * 1us);
     if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
       alarm_(covered->second, Cause::kStuck);
     }

@@ -51,6 +51,7 @@ class OwnerWatch {
 
   void AnswerBeats(Owner& owner);
   Duration PatienceWith(const Owner& owner) const;
+  bool IsLate(const Owner& owner, Duration delay) const;
   static void LookAt(Owner& owner, Instant time);
   void Look(Owner& owner);
   void Suspect(Owner& owner);

@@ -14,11 +14,25 @@ constexpr uint32_t kProbationBeats = 32;
 // A range that has not gone back by then stays.
 constexpr Duration kHomeLifetime = 30s;
 constexpr size_t kRetryBytesMax = 2 * kMiB;
+// A take-over and the clients' resends take about so many round trips. A shorter wait for the owner
+// would cost more in false alarms than it could save. See journal/patient-standbys.md.
+constexpr int kRoundTripsPerTakeOver = 4;
+// Beyond that, the leases are quicker.
+constexpr int kPatienceFactorMax = 4;
 constexpr size_t kStallCountMax = 64;
 // After an Attend has failed, as each does at a node of release 0.3.
 constexpr Duration kAttendancePause = 250ms;
 
 }  // namespace
+
+Duration MedianRoundTrip(const Lane& lane) {
+  std::vector<Duration> times;
+  for (const auto& [name, peer] : lane.peers) {
+    if (const std::optional<Duration> time = peer.round_trip()) times.push_back(*time);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? 0ns : times[(times.size() - 1) / 2];
+}
 
 Standbys::Standbys(Lane& lane, MoveFeed& feed) : lane_(lane), feed_(feed) {
   review_timer_.After(kReviewPeriod);
@@ -117,13 +131,13 @@ void Standbys::Dismiss() {
 void Standbys::Beat() {
   const Instant now = lane_.loop.now();
   const Duration delay = std::max(now - beat_at_.value_or(now), FindStuckRanges());
-  const bool was_stalled = std::exchange(stalled_, delay > lane_.options.standby_patience * 3 / 2);
+  const bool was_stalled = std::exchange(stalled_, delay > patience_ * 3 / 2);
   if (stalled_) {
-    if (was_stalled && now - stalls_.back() < lane_.options.standby_patience) stalls_.pop_back();
+    if (was_stalled && now - stalls_.back() < patience_) stalls_.pop_back();
     stalls_.push_back(now);
     if (stalls_.size() > kStallCountMax) stalls_.pop_front();
   }
-  const bool is_late = delay > lane_.options.standby_patience;
+  const bool is_late = delay > patience_;
   if (probation_beats_left_ > 0) {
     probation_beats_left_ = is_late ? kProbationBeats : probation_beats_left_ - 1;
   }
@@ -147,7 +161,7 @@ Duration Standbys::FindStuckRanges() {
   std::vector<std::pair<Duration, std::string_view>> lagging;
   for (const auto& [name, peer] : lane_.peers) {
     const Duration lag = peer.lag();
-    if (lag > lane_.options.standby_patience / 2) lagging.emplace_back(lag, name);
+    if (lag > patience_ / 2) lagging.emplace_back(lag, name);
   }
   Duration longest{};
   if (lagging.size() <= wire::kReplicaCount / 2) return longest;
@@ -175,7 +189,7 @@ void Standbys::Send(Standby& standby) {
     standby.changed = standby.ranges;
   }
   wire::Cover beat{.sender = standby.sender, .stuck = standby.stuck};
-  if (beat_at_ && !standby.ranges.empty()) beat.patience_us = lane_.options.standby_patience / 1us;
+  if (beat_at_ && !standby.ranges.empty()) beat.patience_us = patience_ / 1us;
   for (const RangeId id : std::exchange(standby.changed, {})) {
     if (standby.ranges.contains(id)) {
       const Range& range = ranges_.at(id);
@@ -211,6 +225,9 @@ void Standbys::SetAnswers(Standby& standby, bool answers) {
 
 void Standbys::Review() {
   review_timer_.After(kReviewPeriod);
+  const Duration least = lane_.options.standby_patience;
+  patience_ = std::clamp(kRoundTripsPerTakeOver * MedianRoundTrip(lane_), least,
+                         kPatienceFactorMax * least);
   std::vector<LaneId> chosen;
   if (!dismissed_) chosen = ChooseStandbys(lane_.options.lane_id, lane_.directory.Roster());
   // Closing its connection relieves a standby.

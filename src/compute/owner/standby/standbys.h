@@ -7,6 +7,9 @@
 
 namespace weir::owner {
 
+// Of the memory nodes that the lane has just used; 0 if there is none.
+Duration MedianRoundTrip(const Lane& lane);
+
 // An owner's side of the watch. It shares the lane's ranges out among a few lanes of other nodes,
 // and beats to them while the lane has requests. The beats come from the lane's own loop, so they
 // stop when it does. They also name the ranges whose replicas the lane cannot reach in time.
@@ -89,6 +92,7 @@ class Standbys {
   std::list<Standby> standbys_;
   std::map<RangeId, Range> ranges_;
   std::map<const Peer*, Instant> next_attendances_;
+  Duration patience_ = lane_.options.standby_patience;  // It follows the round trips.
   uint32_t beats_left_ = 0;
   uint32_t probation_beats_left_ = 0;
   std::optional<Instant> beat_at_;  // Nothing while the lane is idle.

@@ -122,6 +122,31 @@ TEST_P(Standby, TakesOverOnlyAfterALongerStallIfItIsBusy) {
   EXPECT_EQ(TakeoverCount(), 1);
 }
 
+TEST_P(Standby, WaitsForAsLongAsATakeOverWouldTake) {
+  for (size_t compute = 0; compute < GetParam(); ++compute) {
+    for (const size_t memory : {0, 1, 2}) {
+      scene_.network().SetLag(scene_.compute(compute).host(), scene_.memory(memory).host(), 10ms);
+    }
+  }
+  WriteFor(10s);
+  Stall(owner(), 30ms);
+  WriteFor(5s);
+  EXPECT_EQ(TakeoverCount(), 0);
+  Stall(owner(), 300ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 100);
+  EXPECT_EQ(TakeoverCount(), 1);
+}
+
+TEST_P(Standby, GrowsPatientBeforeLateBeatsRaiseAnAlarm) {
+  for (int count = 0; count < 30; ++count) {
+    Stall(owner(), 10ms);
+    WriteFor(100ms);
+  }
+  Stall(owner(), 15ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
 TEST_P(Standby, KeepsStillAfterItsOwnStall) {
   for (size_t index = 1; index < GetParam(); ++index) Stall(scene_.compute(index), 40ms);
   WriteFor(1s);
