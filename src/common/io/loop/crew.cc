@@ -64,8 +64,11 @@ void Crew::Receive(size_t seat, bool rung) {
   // A lane that will turn again at once loses nothing by going ahead with what it has.
   if (lane.has_own_backlog() || (lane.spacing() == 0ns && !lane.inbox_.empty())) return;
   const Instant limit = Now() + kReadPatience;
-  for (const Seat& one : seats_) {
-    while (one.taken && Now() < limit) std::this_thread::yield();
+  while (std::ranges::any_of(seats_, [](const Seat& one) { return one.taken.load(); })) {
+    if (Now() < limit) continue;
+    // The reader may be waiting for this very core. To yield sooner would lose it to any thread.
+    if (lane.inbox_.empty()) std::this_thread::yield();
+    return;
   }
 }
 
