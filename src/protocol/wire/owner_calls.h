@@ -44,6 +44,8 @@ enum class OwnerCall : uint8_t {
   kPreparePurge = 45,
   kRecallCommit = 48,
   kHotKeys = 60,
+  kAwaitLoad = 61,
+  kSampleLoad = 62,
   kCover = 23,
 };
 
