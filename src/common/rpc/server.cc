@@ -122,7 +122,7 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
   if (sheddable && server.sheds_ && charge.size == 0 &&
       Sheds(made, handler.metered ? Overload::Kind::kRead : Overload::Kind::kWrite)) {
     shed_total.Add();
-    if (server.on_shed_) server.on_shed_(type);
+    if (server.on_shed_) server.on_shed_(type, reader.rest());
     server.Fail(to, Code::kOverloaded);
     return true;
   }

@@ -57,8 +57,9 @@ class Server {
   }
 
   // Refuses sheddable calls by the rule of Overload, for each connection by itself, and tells
-  // `on_shed` their types.
-  void ShedUnderOverload(io::Loop& loop, absl::AnyInvocable<void(uint8_t)> on_shed = nullptr) {
+  // `on_shed` their types and fields.
+  using OnShed = absl::AnyInvocable<void(uint8_t type, std::string_view fields)>;
+  void ShedUnderOverload(io::Loop& loop, OnShed on_shed = nullptr) {
     loop_ = &loop;
     sheds_ = true;
     on_shed_ = std::move(on_shed);
@@ -85,6 +86,12 @@ class Server {
     return true;
   }
   void Fail(ReplyTo to, Code code, std::string_view detail = {});
+
+  // For the handler of a call that stands for several. Null if the connection has none.
+  Guard* GuardOf(ReplyTo to) {
+    Session* session = sessions_.Find(to.session);
+    return session != nullptr && session->guard ? &session->guard : nullptr;
+  }
 
   bool IsOpen(ReplyTo to) { return FindOpen(to) != nullptr; }
   // For a handler: at least how long its call waited on this machine before it was parsed.
@@ -179,7 +186,7 @@ class Server {
   SlotTable<Session> sessions_;
   size_t ended_count_ = 0;  // Of the sessions.
   bool sheds_ = false;
-  absl::AnyInvocable<void(uint8_t)> on_shed_;
+  OnShed on_shed_;
   // Not of the object, because a handler may destroy the server.
   static inline thread_local Sheddable sheddable_ = Sheddable::kNo;
   bool stopping_ = false;

@@ -1,57 +1,71 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cstdint>
 #include <string_view>
-
-#include "common/base/keys.h"
 
 namespace weir::owner {
 
-// A stretch of keys, kept without an allocation. It tells keys apart by their first bytes only, so
-// two spans may seem to overlap that do not, but never the reverse.
+// A stretch of keys, which points into them. It tells keys apart by their first bytes only, so two
+// spans may seem to overlap that do not, but never the reverse.
 class KeySpan {
  public:
   // An empty `end` is unbounded.
   static KeySpan UpTo(std::string_view start, std::string_view end) {
-    return {start, end, /*has_end=*/end.size() >= Edge::kSizeMax};
+    return {start, end, /*has_end=*/end.size() >= kEdgeSizeMax};
   }
   static KeySpan Through(std::string_view first, std::string_view last) {
     return {first, last, /*has_end=*/true};
   }
 
   bool Overlaps(const KeySpan& other) const { return Reaches(other) && other.Reaches(*this); }
-  bool operator==(const KeySpan& other) const {
-    return start_.view() == other.start_.view() && end_.view() == other.end_.view() &&
-           has_end_ == other.has_end_;
+  bool operator==(const KeySpan& other) const = default;
+
+ private:
+  friend class KeptKeySpan;
+
+  static constexpr size_t kEdgeSizeMax = 79;
+
+  KeySpan(std::string_view start, std::string_view end, bool has_end)
+      : start_(start.substr(0, kEdgeSizeMax)),
+        end_(end.substr(0, kEdgeSizeMax)),
+        has_end_(has_end) {}
+
+  bool Reaches(const KeySpan& other) const {
+    return has_end_ ? other.start_ <= end_ : end_.empty() || other.start_ < end_;
+  }
+
+  std::string_view start_;
+  std::string_view end_;
+  bool has_end_;  // The end is one of its keys.
+};
+
+// A copy of one, which needs no allocation. A single key is copied once.
+class KeptKeySpan {
+ public:
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
+  explicit KeptKeySpan(const KeySpan& span)
+      : start_size_(static_cast<uint8_t>(span.start_.size())),
+        end_size_(static_cast<uint8_t>(span.end_.size())),
+        end_offset_(
+            span.end_.data() == span.start_.data() && end_size_ <= start_size_ ? 0 : start_size_),
+        has_end_(span.has_end_) {
+    std::ranges::copy(span.start_, bytes_.data());
+    if (end_offset_ + end_size_ > start_size_)
+      std::ranges::copy(span.end_, bytes_.data() + end_offset_);
+  }
+
+  KeySpan view() const {
+    return {{bytes_.data(), start_size_}, {bytes_.data() + end_offset_, end_size_}, has_end_};
   }
 
  private:
-  class Edge {
-   public:
-    static constexpr size_t kSizeMax = 79;
-
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
-    explicit Edge(std::string_view key) {
-      size_ = static_cast<uint8_t>(key.copy(bytes_.data(), kSizeMax));
-    }
-    std::string_view view() const { return {bytes_.data(), size_}; }
-
-   private:
-    uint8_t size_;
-    std::array<char, kSizeMax> bytes_;
-  };
-
-  KeySpan(std::string_view start, std::string_view end, bool has_end)
-      : has_end_(has_end), start_(start), end_(end) {}
-
-  bool Reaches(const KeySpan& other) const {
-    const std::string_view key = other.start_.view();
-    return has_end_ ? key <= end_.view() : end_.view().empty() || key < end_.view();
-  }
-
-  bool has_end_;  // The end is one of its keys.
-  Edge start_;
-  Edge end_;
+  uint8_t start_size_;
+  uint8_t end_size_;
+  uint8_t end_offset_;
+  bool has_end_;
+  std::array<char, 2 * KeySpan::kEdgeSizeMax> bytes_;
 };
 
 }  // namespace weir::owner

@@ -5,7 +5,6 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
-#include "common/base/hash.h"
 
 namespace weir::owner {
 namespace {
@@ -26,21 +25,16 @@ Counter held_for_clocks("weir_owner_requests_held_for_clocks_total",
 Counter held_for_commits("weir_owner_reads_held_for_writes_total",
                          "Reads that waited for an overdue write to commit");
 
-uint16_t SlotOf(std::string_view key) { return static_cast<uint16_t>(Hash(key)); }
-
 }  // namespace
 
-KeyUses::Keys KeyUses::Keys::Of(std::string_view key) {
-  return {KeySpan::Through(key, key), {SlotOf(key)}};
-}
-
-KeyUses::Keys KeyUses::Keys::Of(std::span<const Operation> steps) {
-  if (const Operation& first = steps.front(); first.kind == Operation::Kind::kEraseRange)
-    return {KeySpan::UpTo(first.key, first.value)};
-  if (steps.size() == 1) return Of(steps.front().key);
+KeyUses::Keys KeyUses::Keys::Of(std::span<const Operation> steps, const HashedKey& first) {
+  if (steps.front().kind == Operation::Kind::kEraseRange)
+    return {KeySpan::UpTo(first.key, steps.front().value)};
+  if (steps.size() == 1) return Of(first);
   const auto [lowest, highest] = std::ranges::minmax_element(steps, {}, &Operation::key);
   Keys keys{KeySpan::Through(lowest->key, highest->key)};
-  for (const Operation& step : steps) keys.slots.push_back(SlotOf(step.key));
+  for (const Operation& step : steps)
+    keys.slots.push_back(KeySlots::IndexOf(first.HashOf(step.key)));
   return keys;
 }
 
@@ -58,22 +52,23 @@ void KeyUses::Past::NoteInterval(const Interval& interval) {
   oldest = interval;
 }
 
-KeyUses::KeyUses(io::Loop& loop, rpc::Server& server, lease::LeasePeriods& lease_periods,
-                 size_t& held_size, size_t held_size_max)
+KeyUses::KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots,
+                 lease::LeasePeriods& lease_periods, size_t& held_size, size_t held_size_max)
     : loop_(loop),
-      server_(server),
+      replies_(replies),
+      slots_(slots),
       lease_periods_(lease_periods),
       held_size_(held_size),
       held_size_max_(held_size_max) {}
 
 void KeyUses::Remove(Pending& write) {
-  for (const uint16_t slot : write.keys.slots) WEIR_CHECK(slots_[slot].pending_count-- > 0);
+  for (const KeySlots::Index slot : write.slots) WEIR_CHECK(slots_[slot].pending_count-- > 0);
   pending_.Remove(write.index);
 }
 
 bool KeyUses::Charge(const Held& request) {
   if (held_size_ >= held_size_max_) {
-    server_.Fail(request.to, rpc::Code::kRetry, "too many requests wait at the owner");
+    replies_.FailAny(request.to, rpc::Code::kRetry, "too many requests wait at the owner");
     return false;
   }
   held_size_ += request.size;
@@ -143,8 +138,8 @@ void KeyUses::OnDelay() {
   const auto is_late = [now](const Waiter& waiter) { return now - waiter.since >= kDelayPeriod; };
   while (!waiters_.empty() && is_late(waiters_.front()) &&
          (is_hopeless(waiters_.front()) || !is_served(waiters_.front()))) {
-    server_.Fail(Pop().request.to, rpc::Code::kRetry,
-                 "the node is out of touch with the memory nodes");
+    replies_.FailAny(Pop().request.to, rpc::Code::kRetry,
+                     "the node is out of touch with the memory nodes");
   }
   for (const Waiter& waiter : waiters_.items() | std::views::take_while(is_late)) is_served(waiter);
   if (!waiters_.empty()) delay_timer_.After(kDelayPeriod);
@@ -156,11 +151,11 @@ KeyUses::Range::Range(KeyUses& lane, Past past)
       past_(std::move(past)),
       reads_(lane.loop_, kPatience, [&lane](Held& read) {
         lane.held_size_ -= read.size;
-        lane.server_.Fail(read.to, rpc::Code::kRetry, "an earlier write has yet to commit");
+        lane.replies_.FailAny(read.to, rpc::Code::kRetry, "an earlier write has yet to commit");
       }) {}
 
-bool KeyUses::Range::IsReserved(const Keys& keys, Sender sender, Instant now) {
-  if (!reservation_ || reservation_->sender == sender || !reservation_->span.Overlaps(keys.span))
+bool KeyUses::Range::KeepsOff(const Keys& keys, Sender sender, Instant now) {
+  if (reservation_->sender == sender || !reservation_->span.view().Overlaps(keys.span))
     return false;
   if (now < reservation_->since + kReservationLength) return true;
   reservation_.reset();
@@ -172,24 +167,26 @@ bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Pl
   bool meets = HasPendingWrite(keys, sender);
   if (place != nullptr && !meets) {
     const Instant confirmed = lane_.lease_periods_.confirmed();
-    meets = past_.worked_out_at_ >= confirmed || WasUsed(keys, sender, confirmed);
+    meets = past_.worked_out_at_ >= confirmed || WasUsed(*place, confirmed);
   }
   past_.any_.Note(now, sender);
-  for (const uint16_t slot : keys.slots) lane_.slots_[slot].use.Note(now, sender);
-  if (keys.slots.empty()) past_.NoteInterval({keys.span, now, sender});
+  for (const KeySlots::Index slot : keys.slots) lane_.slots_[slot].use.Note(now, sender);
+  if (keys.slots.empty()) past_.NoteInterval({KeptKeySpan(keys.span), now, sender});
   return meets;
 }
 
-bool KeyUses::Range::WasUsed(const Keys& keys, Sender sender, Instant since) const {
+bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
+  const Sender sender = write.sender;
   const auto counts = [=](const Use& use) { return use.LastNotBy(sender) >= since; };
   if (!counts(past_.any_)) return false;
   // Slots cannot be searched by a span.
-  if (keys.slots.empty() || counts(past_.floor_)) return true;
-  const auto slot_counts = [&](uint16_t slot) { return counts(lane_.slots_[slot].use); };
+  if (write.slots.empty() || counts(past_.floor_)) return true;
+  const auto slot_counts = [&](KeySlots::Index slot) { return counts(lane_.slots_[slot].use); };
   const auto interval_counts = [&](const Past::Interval& interval) {
-    return interval.time >= since && interval.sender != sender && interval.span.Overlaps(keys.span);
+    return interval.time >= since && interval.sender != sender &&
+           interval.span.view().Overlaps(write.span.view());
   };
-  return std::ranges::any_of(keys.slots, slot_counts) ||
+  return std::ranges::any_of(write.slots, slot_counts) ||
          (counts(past_.any_interval_) && std::ranges::any_of(past_.intervals_, interval_counts));
 }
 
@@ -199,14 +196,14 @@ bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {
     for (const Link* link = ring.next; link != &ring; link = link->next) {
       const auto& write = static_cast<const Pending&>(*link);
       if (++count > kSearchedCountMax ||
-          (write.sender != sender && write.keys.span.Overlaps(keys.span))) {
+          (write.sender != sender && write.span.view().Overlaps(keys.span))) {
         return true;
       }
     }
     return false;
   };
-  const auto is_in_slot = [&](uint16_t index) {
-    const Slot& slot = lane_.slots_[index];
+  const auto is_in_slot = [&](KeySlots::Index index) {
+    const KeySlots::Slot& slot = lane_.slots_[index];
     return slot.pending_count > 0 &&
            (sender == kNobody || slot.pending_sender != static_cast<uint32_t>(sender));
   };
@@ -220,8 +217,8 @@ KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys)
   const auto index = lane_.pending_.Add(keys.slots.empty() ? spanning_ : listed_, sender, keys);
   Pending& pending = lane_.pending_[index];
   pending.index = index;
-  for (const uint16_t its_slot : keys.slots) {
-    Slot& slot = lane_.slots_[its_slot];
+  for (const KeySlots::Index its_slot : keys.slots) {
+    KeySlots::Slot& slot = lane_.slots_[its_slot];
     const auto half = static_cast<uint32_t>(sender);
     slot.pending_sender = slot.pending_count++ == 0 || slot.pending_sender == half ? half : kNobody;
   }
@@ -237,24 +234,22 @@ KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys)
   return {&pending, Leave{&lane_}};
 }
 
-KeyUses::Range::Verdict KeyUses::Range::Judge(const Place& place) const {
-  if (place == nullptr) return Verdict::kMayBeLogged;
-  const Pending& write = *place;
+KeyUses::Range::Verdict KeyUses::Range::Judge(const Pending& write) const {
   if (write.pause_count != lane_.pause_count()) return Verdict::kOtherClock;
-  const bool is_overtaken = WasUsed(write.keys, write.sender, write.due) &&
-                            !(HasReservation(write) && reservation_->since < write.due);
+  const bool is_overtaken =
+      WasUsed(write, write.due) && !(HasReservation(write) && reservation_->since < write.due);
   return is_overtaken ? Verdict::kOvertaken : Verdict::kMayBeLogged;
 }
 
 bool KeyUses::Range::HasReservation(const Pending& write) const {
   return reservation_ && reservation_->sender == write.sender &&
-         reservation_->span == write.keys.span;
+         reservation_->span.view() == write.span.view();
 }
 
 void KeyUses::Range::Reserve(const Place& place) {
   const Instant now = lane_.loop_.ExactNow();
   if (!reservation_ || now >= reservation_->since + kReservationLength)
-    reservation_ = {place->keys.span, place->sender, now};
+    reservation_ = {place->span, place->sender, now};
 }
 
 void KeyUses::Range::OnLogged(Place place, Position mark) {
@@ -274,16 +269,16 @@ void KeyUses::Range::OnCommit(Position commit) {
 }
 
 // It does not wait for what is logged after it came: that was due later, or has been refused.
-bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, const Requester& read) const {
-  WEIR_CHECK(HasNotedRead(read));
+bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, Instant noted) const {
+  WEIR_CHECK(HasNotedRead(noted));
   WEIR_CHECK(keys.slots.size() <= 1);
   const bool is_lookup = !keys.slots.empty();
   if (uncommitted_.empty() || (is_lookup && !HasPendingWrite(keys, kNobody))) return false;
   const uint64_t pause_count = lane_.pause_count();
   return std::ranges::any_of(uncommitted_.items(), [&](const Logged& write) {
-    if (write.due > read.noted && write.pause_count == pause_count) return false;
-    const Keys& written = write.place->keys;
-    return written.span.Overlaps(keys.span) &&
+    if (write.due > noted && write.pause_count == pause_count) return false;
+    const Pending& written = *write.place;
+    return written.span.view().Overlaps(keys.span) &&
            (!is_lookup || written.slots.empty() ||
             std::ranges::count(written.slots, keys.slots.front()) > 0);
   });

@@ -11,8 +11,9 @@
 #include "common/base/fifo.h"
 #include "common/base/lifetime.h"
 #include "common/base/slab.h"
+#include "compute/owner/key_slots.h"
 #include "compute/owner/key_span.h"
-#include "compute/owner/metrics.h"
+#include "compute/owner/replies.h"
 #include "compute/owner/wait_queue.h"
 #include "protocol/lease/lease_periods.h"
 #include "protocol/wire/owner_calls.h"
@@ -42,10 +43,6 @@ class KeyUses {
   };
 
  public:
-  // A Redis connection.
-  using Sender = uint64_t;
-  // Anyone else. No two of its requests count as one sender's.
-  static constexpr Sender kNobody = 0;
   static Sender SenderOf(const wire::Write& write) {
     if (write.lease_period == lease::kNoLeasePeriod) return kNobody;
     return (write.party != 0 ? write.party : uint64_t{write.client}) | 1;
@@ -54,35 +51,22 @@ class KeyUses {
     return party.value == 0 ? kNobody : party.value | 1;
   }
 
-  // Those of one request.
+  using Slots = absl::InlinedVector<KeySlots::Index, 8>;
+
+  // Those of one request. They point into it.
   struct Keys {
-    static Keys Of(std::string_view key);
+    static Keys Of(const HashedKey& key) {
+      return {KeySpan::Through(key.key, key.key), {KeySlots::IndexOf(key.hash)}};
+    }
     static Keys Of(const Bounds& interval) { return {KeySpan::UpTo(interval.start, interval.end)}; }
-    static Keys Of(std::span<const Operation> steps);
+    static Keys Of(std::span<const Operation> steps, const HashedKey& first);
 
     KeySpan span;
-    absl::InlinedVector<uint16_t, 8> slots;  // None if it stands for the whole span.
+    Slots slots;  // None if it stands for the whole span.
   };
 
   // Keeps a write pending. Null for one without a due time.
   using Place = std::unique_ptr<Pending, Leave>;
-
-  // The latest use of some keys, and the latest by any other sender than that one's.
-  class Use {
-   public:
-    void Note(Instant time, Sender sender) {
-      if (std::exchange(sender_, sender) != sender) other_ = last_;
-      last_ = std::max(last_, time);
-    }
-    Instant LastNotBy(Sender sender) const {
-      return sender != kNobody && sender == sender_ ? other_ : last_;
-    }
-
-   private:
-    Instant last_ = Instant::min();
-    Instant other_ = Instant::min();
-    Sender sender_ = kNobody;
-  };
 
   // What the slots do not tell of a range's keys. It holds for the next epoch too, and for both
   // parts of a split, unless another lane has served them in between.
@@ -95,7 +79,7 @@ class KeyUses {
     friend KeyUses;
 
     struct Interval {
-      KeySpan span;
+      KeptKeySpan span;
       Instant time;
       Sender sender;
     };
@@ -113,7 +97,7 @@ class KeyUses {
 
   // A request that must wait.
   struct Held {
-    rpc::ReplyTo to;
+    Asker to;
     size_t size = 0;
     Task resume;
   };
@@ -123,7 +107,7 @@ class KeyUses {
   // Has a range's replicas asked whether it is still this lane's. False if it is known not to be.
   using Probe = absl::AnyInvocable<bool(RangeId)>;
 
-  KeyUses(io::Loop& loop, rpc::Server& server, lease::LeasePeriods& lease_periods,
+  KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots, lease::LeasePeriods& lease_periods,
           size_t& held_size, size_t held_size_max);
   void set_probe(Probe probe) { probe_ = std::move(probe); }
 
@@ -160,20 +144,15 @@ class KeyUses {
   };
 
   struct Pending : Link {
-    Pending(Link& ring, Sender from, const Keys& its_keys)
-        : Link(ring), sender(from), keys(its_keys) {}
+    Pending(Link& ring, Sender from, const Keys& keys)
+        : Link(ring), sender(from), slots(keys.slots), span(keys.span) {}
 
     Sender sender;
-    Keys keys;
     Instant due;
     std::optional<uint64_t> pause_count;  // Names the clock of `due`, if that is this lane's.
+    Slots slots;
     uint32_t index = 0;
-  };
-
-  struct alignas(32) Slot {
-    Use use;
-    uint32_t pending_count = 0;
-    uint32_t pending_sender = 0;  // Its lower half, or kNobody if there are several.
+    KeptKeySpan span;  // Last, as most of it is seldom touched.
   };
 
   using WriteId = std::pair<uint64_t, uint64_t>;  // Its client and number.
@@ -197,14 +176,14 @@ class KeyUses {
   void OnDelay();
 
   io::Loop& loop_;
-  rpc::Server& server_;
+  Replies& replies_;
+  KeySlots& slots_;
   lease::LeasePeriods& lease_periods_;
   size_t& held_size_;  // With the other requests that the lane has parked.
   const size_t held_size_max_;
   Probe probe_;
 
   const lease::Clock first_clock_{loop_};
-  std::vector<Slot> slots_{size_t{UINT16_MAX} + 1};
   Slab<Pending> pending_;
 
   Fifo<Waiter> waiters_;
@@ -229,10 +208,12 @@ class KeyUses::Range {
 
   // Whether the request was noted here, before it was held. A hold of the whole lane was noted only
   // in the ranges that were served by then.
-  bool HasNotedWrite(const Requester& write) const { return write.noted >= began_; }
-  bool HasNotedRead(const Requester& read) const { return read.noted >= serving_since_; }
+  bool HasNotedWrite(Instant noted) const { return noted >= began_; }
+  bool HasNotedRead(Instant noted) const { return noted >= serving_since_; }
   // If so, the request gets kRetry, and is not noted.
-  bool IsReserved(const Keys& keys, Sender sender, Instant now);
+  bool IsReserved(const Keys& keys, Sender sender, Instant now) {
+    return reservation_ && KeepsOff(keys, sender, now);
+  }
   // True if it meets another sender, and so must await the witnesses. `now` must have been read
   // after the request came, and the turn's own time may be from before a freeze.
   [[nodiscard]] bool Note(const Keys& keys, Sender sender, Instant now, const Place& place);
@@ -242,7 +223,9 @@ class KeyUses::Range {
 
   enum class Verdict : uint8_t { kMayBeLogged, kOtherClock, kOvertaken };
   // Nothing that waits may come between this and the append.
-  Verdict Judge(const Place& place) const;
+  Verdict Judge(const Place& place) const {
+    return place == nullptr ? Verdict::kMayBeLogged : Judge(*place);
+  }
   // Keeps other senders off an overtaken write's keys for a while, so that it can come again with a
   // later due time. Otherwise one that always takes long would never be logged.
   void Reserve(const Place& place);
@@ -251,7 +234,7 @@ class KeyUses::Range {
   void OnCommit(Position commit);
 
   // Whether a read at the commit point would miss a write that was due before it came.
-  bool MissesOverdueWrite(const Keys& keys, const Requester& read) const;
+  bool MissesOverdueWrite(const Keys& keys, Instant noted) const;
   // Resumes such a read once those that are logged now have committed, or answers kRetry.
   void AwaitCommit(Held read);
   void Abort() { reads_.GiveUpAll(); }
@@ -265,12 +248,14 @@ class KeyUses::Range {
   };
 
   struct Reservation {
-    KeySpan span;
+    KeptKeySpan span;
     Sender sender;
     Instant since;
   };
 
-  bool WasUsed(const Keys& keys, Sender sender, Instant since) const;
+  bool KeepsOff(const Keys& keys, Sender sender, Instant now);
+  Verdict Judge(const Pending& write) const;
+  bool WasUsed(const Pending& write, Instant since) const;
   bool HasPendingWrite(const Keys& keys, Sender sender) const;
   bool HasReservation(const Pending& write) const;
 

@@ -10,6 +10,7 @@
 #include "compute/owner/expiry/node_clock.h"
 #include "compute/owner/key_uses.h"
 #include "compute/owner/replication/peer.h"
+#include "compute/owner/replies.h"
 #include "compute/owner/service.h"
 #include "compute/owner/writes/watches.h"
 #include "protocol/log/record.h"
@@ -26,10 +27,14 @@ struct Lane {
   lease::LeaseHolder& lease_holder;
   const Options options;
   rpc::Server server;
+  wire::LaneTotals totals;
+  Replies replies{loop, server, totals};
+  KeySlots key_slots;
   // Of the requests that wait for a range to be served, or that `key_uses` holds.
   size_t parked_bytes = 0;
-  KeyUses key_uses{loop, server, lease_holder.lease_periods(), parked_bytes,
-                   options.shares.parked_calls};
+  KeyUses key_uses{loop,         replies,
+                   key_slots,    lease_holder.lease_periods(),
+                   parked_bytes, options.shares.parked_calls};
   NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
   std::map<std::pair<std::string, uint32_t>, rpc::Caller> last_owners;  // By node and lane.
@@ -40,8 +45,6 @@ struct Lane {
   Quota reads_memory{options.shares.reads};
   Quota results_memory{options.shares.results};
   WatchTable watches;
-  std::vector<log::Mutation> mutations;  // Of the write that is being logged.
-  wire::LaneTotals totals;
   uint64_t fence_count = 0;
   std::map<RangeId, std::shared_ptr<Cleanup>> cleanups;
   std::set<RangeId> claimed;  // Served or being taken over.

@@ -51,6 +51,6 @@ Reason& ReasonFor(Refusal why) {
 
 std::string_view WordsOf(Refusal why) { return why == Refusal::kNone ? "" : ReasonFor(why).words; }
 
-void CountRefusal(Refusal why) { ReasonFor(why).refused.Add(); }
+void CountRefusal(Refusal why, size_t count) { ReasonFor(why).refused.Add(count); }
 
 }  // namespace weir::owner

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -28,6 +29,6 @@ enum class Refusal : uint8_t {
 // What the client is told. Empty for kNone.
 std::string_view WordsOf(Refusal why);
 // REQUIRES: it is not kNone.
-void CountRefusal(Refusal why);
+void CountRefusal(Refusal why, size_t count = 1);
 
 }  // namespace weir::owner

@@ -46,39 +46,28 @@ bool Covers(const log::Pin* pin, const Bounds& keys) {
 
 }  // namespace
 
-ServedRange::ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& listener,
+ServedRange::ServedRange(Lane& lane, LaneQueues& queues, Replicator::Listener& listener,
                          Adoption adoption, KeyUses::Past past)
     : lane_(lane),
-      reads_(reads),
+      queues_(queues),
       uses_(lane.key_uses, std::move(past)),
       log_(lane, listener, std::move(adoption)),
       time_(lane, log_),
-      writes_(lane, log_, time_, reads.lookups, uses_),
+      writes_(lane, queues.writes, log_, time_, queues.lookups, uses_),
       holds_(lane.loop, log_),
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
       start_watch_(lane, log_, listener),
       load_(lane.loop) {}
 
-void ServedRange::Serve(Requester to, const wire::Write& request,
-                        std::span<const Operation> operations, KeyUses::Place place) {
-  load_.CountWrite(operations.front().key);
-  writes_.Submit(to, request, operations, std::move(place));
-}
-
-void ServedRange::Serve(Requester to, const wire::Write& request,
-                        const std::shared_ptr<LongWrite>& write, KeyUses::Place place) {
-  load_.CountWrite(write->operations.front().key);
-  writes_.Submit(to, request, write, std::move(place));
-}
-
 // A stamp that a client got from a deposed owner is never ahead, but this lane may be the deposed
 // one.
-bool ServedRange::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
+template <class To>
+bool ServedRange::RefuseIfForeign(To to, wire::Stamp at) {
   if (at == wire::kLatest) return false;
   const bool same_lineage = log_.range().joined <= at.epoch && at.epoch <= log_.epoch();
   if (same_lineage && at.position != 0 && at.position <= log_.commit()) return false;
-  lane_.server.Fail(to, Code::kExpired, "that position is not one of this owner's log");
+  lane_.replies.Fail(to, Code::kExpired, "that position is not one of this owner's log");
   return true;
 }
 
@@ -86,13 +75,17 @@ template <class To, class Request>
 Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds) {
   std::string key;
   if constexpr (requires { request.key; }) key = request.key;
-  return [this, &server = lane_.server, to, request = std::move(request),
+  return [this, &replies = lane_.replies, to, request = std::move(request),
           bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
     if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
-      return server.Fail(to, Code::kRetry, "the range's time could not be moved on");
+      return replies.Fail(to, Code::kRetry, "the range's time could not be moved on");
     }
     if constexpr (requires { request.key; }) request.key = key;
-    Serve(to, request, Pass::kSecond);
+    if constexpr (std::same_as<Request, wire::Get>) {
+      Serve(to, request, Hash(key), Pass::kSecond);
+    } else {
+      Serve(to, request, Pass::kSecond);
+    }
   };
 }
 
@@ -103,23 +96,26 @@ void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
   time_.ReachAndCommit(log_.state().deadline_max, std::move(waiter));
 }
 
-Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Requester to, const wire::Get& request) {
-  return [this, &server = lane_.server, to, request = request,
-          key = std::string(request.key)](const auto& result) mutable {
-    if (!result.ok()) return server.Fail(to, result.code, result.detail);
-    if (time_.MayHavePassed(result.reply.deadline)) {
-      if (request.unchanged) return server.Fail(to, Code::kExpired, "the key may have expired");
-      if (!log_.range().bounds.Contains(key)) return server.Fail(to, Code::kRetry);
-      request.key = key;
-      return time_.ReachAndCommit(result.reply.deadline,
-                                  ServingAgain(to, request, log_.range().bounds));
-    }
-    lookup_waits.Observe(lane_.loop.now() - to.arrived);
-    server.Reply(to, result.reply);
+// Both closures are small enough to need no allocation.
+Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Item to) {
+  return [this, to](const auto& result) {
+    if (!result.ok()) return lane_.replies.Fail(to, result.code, result.body);
+    if (!time_.MayHavePassed(result.reply.deadline)) return lane_.replies.Succeed(to, result.body);
+    const wire::Get request{.key = result.asked.key, .presence_only = result.asked.presence_only};
+    if (!log_.range().bounds.Contains(request.key)) return lane_.replies.Fail(to, Code::kRetry);
+    time_.ReachAndCommit(result.reply.deadline, ServingAgain(to, request, log_.range().bounds));
   };
 }
 
-void ServedRange::Serve(Requester to, const wire::Get& request, Pass pass) {
+Reads<wire::Lookup>::Done ServedRange::CheckingUnexpired(Item to) {
+  return [this, to](const auto& result) {
+    if (!result.ok()) return lane_.replies.Fail(to, result.code, result.body);
+    if (!time_.MayHavePassed(result.reply.deadline)) return lane_.replies.Succeed(to, result.body);
+    lane_.replies.Fail(to, Code::kExpired, "the key may have expired");
+  };
+}
+
+void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   lookups.Add();
   ++lane_.totals.reads;
@@ -127,26 +123,24 @@ void ServedRange::Serve(Requester to, const wire::Get& request, Pass pass) {
   if (RefuseIfForeign(to, request.at)) return;
   if (request.unchanged &&
       (request.at.epoch != log_.epoch() ||
-       writes_.recent_keys().MayHaveChanged(request.key, request.at.position))) {
-    return lane_.server.Fail(to, Code::kExpired, "the key may have changed");
+       writes_.keys().recent_keys().MayHaveChanged(hash, request.at.position))) {
+    return lane_.replies.Fail(to, Code::kExpired, "the key may have changed");
   }
   if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
-  const uint64_t slack =
-      std::min(writes_.recent_keys().Slack(request.key, log_.commit()), time_.slack());
   Reads<wire::Lookup>::Recipient recipient = to;
-  if (request.unchanged
-          ? time_.has_deadlines() || log_.state().time != 0
-          : time_.has_deadlines() && pass == Pass::kFirst && request.at == wire::kLatest) {
-    recipient = CheckingDeadline(to, request);
+  if (request.unchanged) {
+    if (time_.has_deadlines() || log_.state().time != 0) recipient = CheckingUnexpired(to);
+  } else if (time_.has_deadlines() && pass == Pass::kFirst && request.at == wire::kLatest) {
+    recipient = CheckingDeadline(to);
   }
-  reads_.lookups.Start(
+  queues_.lookups.Start(
       log_,
       {.point = {.at = request.at.position},
        .key = request.key,
        .presence_only = request.presence_only,
-       .slack = slack},
+       .slack = writes_.SlackOf(hash)},
       request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo,
-      std::move(recipient), to);
+      std::move(recipient), lane_.replies.SessionOf(to));
 }
 
 void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
@@ -173,12 +167,12 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   // A later owner may have closed the snapshot.
   const Confirm confirm = latest || request.snapshot != 0 ? Confirm::kYes : Confirm::kNo;
   const bool checks_time = latest && pass == Pass::kFirst && time_.AnyMayHavePassed();
-  reads_.scans.Start(
+  queues_.scans.Start(
       log_, read, confirm,
       [this, &server = lane_.server, to, request, part, reply, latest,
        checks_time](const auto& result) mutable {
         if (latest) log_.floor().EndRead(reply.at.position);
-        if (!result.ok()) return server.Fail(to, result.code, result.detail);
+        if (!result.ok()) return server.Fail(to, result.code, result.body);
         if (checks_time) {
           const std::optional<UnixMs> first = FirstDeadline(result.reply, request.limit);
           if (!first || time_.MayHavePassed(*first)) {
@@ -194,7 +188,7 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
         scan_waits.Observe(lane_.loop.now() - to.arrived);
         server.Reply(to, reply);
       },
-      to);
+      to.session);
 }
 
 template <class Message>
@@ -231,7 +225,7 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
   reply.times = time_.TimesAtCommit(request.stop);
-  if (request.watch) writes_.recent_keys().Watch();
+  if (request.watch) writes_.keys().recent_keys().Watch();
   if (request.freeze) reply.hold = holds_.Begin(reply.route.range.bounds);
   lane_.server.Reply(to, reply);
 }
@@ -338,15 +332,14 @@ Descriptor ServedRange::Split(std::string_view key, bool reserved) {
   log_.Append(log::Kind::kSplit, log::Split{key, child.id, reserved});
   log_.MarkUrgent();
   holds_.OnSplit(child.bounds.end);
-  writes_.watches().OnSplit(child.id, log_.appended());
+  writes_.keys().watches().OnSplit(child.id, log_.appended());
   return child;
 }
 
 void ServedRange::Abort() {
   writes_.Abort();
   uses_.Abort();
-  reads_.lookups.Abort(log_);
-  reads_.scans.Abort(log_);
+  queues_.scans.Abort(log_);
   feed_.Abort();
   time_.GiveUpWaiters();
   log_.GiveUpWaiters();

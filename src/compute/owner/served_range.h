@@ -13,9 +13,11 @@
 
 namespace weir::owner {
 
-struct LaneReads {
-  explicit LaneReads(Lane& lane) : lookups(lane), scans(lane) {}
+// What the requests of all a lane's ranges wait in.
+struct LaneQueues {
+  explicit LaneQueues(Lane& lane) : lookups(lane), scans(lane) {}
 
+  Writes::Shared writes;
   Reads<wire::Lookup> lookups;
   Reads<wire::ReadRows> scans;
 };
@@ -24,16 +26,16 @@ struct LaneReads {
 // have been noted in uses(). Only writes come before its log is serving.
 class ServedRange {
  public:
-  ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption,
+  ServedRange(Lane& lane, LaneQueues& queues, Replicator::Listener& listener, Adoption adoption,
               KeyUses::Past past);
 
-  void Serve(Requester to, const wire::Write& request, std::span<const Operation> operations,
-             KeyUses::Place place);
-  void Serve(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write,
-             KeyUses::Place place);
+  void Serve(Attempt& write) {
+    load_.CountWrite(write.steps.front().key);
+    writes_.Submit(write);
+  }
   // A read that might show a key past its deadline is served again, once the time has committed.
   enum class Pass : bool { kFirst, kSecond };
-  void Serve(Requester to, const wire::Get& request, Pass pass = Pass::kFirst);
+  void Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass = Pass::kFirst);
   void Serve(Requester to, const wire::Scan& request, Pass pass = Pass::kFirst);
   void Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass = Pass::kFirst);
   void Serve(rpc::ReplyTo to, const wire::Release& request);
@@ -76,19 +78,21 @@ class ServedRange {
 
  private:
   wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }
-  bool RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at);
+  template <class To>
+  bool RefuseIfForeign(To to, wire::Stamp at);
   template <class Message>
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
   template <class Message>
   void ReplyOnceCommitted(rpc::ReplyTo to, Message reply, rpc::Code otherwise = rpc::Code::kRetry);
   void ExpireOnceConfirmed(rpc::ReplyTo to);
-  Reads<wire::Lookup>::Done CheckingDeadline(Requester to, const wire::Get& request);
+  Reads<wire::Lookup>::Done CheckingDeadline(Item to);
+  Reads<wire::Lookup>::Done CheckingUnexpired(Item to);
   // The range must still have these bounds then.
   template <class To, class Request>
   Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds);
 
   Lane& lane_;
-  LaneReads& reads_;
+  LaneQueues& queues_;
   KeyUses::Range uses_;
   Replicator log_;
   RangeTime time_;

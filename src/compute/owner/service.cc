@@ -53,23 +53,38 @@ bool Covers(const wire::Write& write, std::span<const std::string> replicas) {
          });
 }
 
-const Operation& FirstOf(std::span<const Operation> steps) { return steps.front(); }
-const Operation& FirstOf(const std::shared_ptr<LongWrite>& write) {
-  return write->operations.front();
+// An item on its way to its range.
+struct ItemRequester : Item {
+  Instant noted = Instant::min();  // As in Requester.
+};
+
+// An item of a batch that has just been read, with the hash of its first key.
+template <class Batch>
+struct Arrival {
+  typename Batch::Item item;
+  uint64_t hash = 0;
+};
+
+std::string_view KeyOf(const wire::WriteBatch::Item& write) {
+  return wire::FirstKeyOf(write.operations);
 }
-KeyUses::Keys KeysOf(std::span<const Operation> steps) { return KeyUses::Keys::Of(steps); }
-KeyUses::Keys KeysOf(const std::shared_ptr<LongWrite>& write) { return *write->keys; }
-bool AnyWrites(std::span<const Operation> steps) {
-  return std::ranges::any_of(steps, wire::Writes);
+std::string_view KeyOf(const wire::GetBatch::Item& get) { return get.key; }
+
+size_t CountWrites(wire::OwnerCall type, std::string_view fields) {
+  size_t count = type == wire::Write::kType ? 1 : 0;
+  if (WithShortLists<wire::WriteBatch> call;
+      type == wire::WriteBatch::kType && Decode(fields, call))
+    std::ignore =
+        wire::ReadItems<wire::WriteBatch::Item>(call.request.items, [&](auto&) { ++count; });
+  return count;
 }
-bool AnyWrites(const std::shared_ptr<LongWrite>& write) { return write->writes; }
 
 // Finds the range that a request is for.
 class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane {
  public:
   LaneService(io::Loop& loop, Directory& directory, lease::LeaseHolder& lease_holder,
               Options options)
-      : lane_{loop, directory, lease_holder, std::move(options)}, reads_(lane_) {
+      : lane_{loop, directory, lease_holder, std::move(options)}, queues_(lane_) {
     lease_holder.AddLane(loop, *this);
     lane_.key_uses.set_probe([this](RangeId id) {
       const auto claim = claims_.find(id);
@@ -82,6 +97,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     };
     Offer<WithShortLists<wire::Write>, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin,
           wire::Unpin, wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
+    Offer<WithShortLists<wire::WriteBatch>, wire::GetBatch>(rpc::Audience::kAll);
     Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
     Offer<wire::PreparePurge, wire::RecallCommit>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
@@ -89,12 +105,12 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
     Offer<wire::Cover, wire::HotKeys>(rpc::Audience::kTrusted);
     Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
-    lane_.server.Bound<wire::Get, wire::Scan, wire::PollFeed, wire::ReadFeed>(
+    lane_.server.Bound<wire::Get, wire::GetBatch, wire::Scan, wire::PollFeed, wire::ReadFeed>(
         loop, lane_.options.shares.connections);
-    lane_.server.ShedUnderOverload(loop, [this](uint8_t type) {
-      if (wire::OwnerCall{type} != wire::Write::kType) return;
-      CountRefusal(Refusal::kLane);
-      ++lane_.totals.refused_writes;
+    lane_.server.ShedUnderOverload(loop, [this](uint8_t type, std::string_view fields) {
+      const size_t count = CountWrites(wire::OwnerCall{type}, fields);
+      CountRefusal(Refusal::kLane, count);
+      lane_.totals.refused_writes += count;
     });
     Offer<wire::HoldLane, wire::ReleaseLane>(rpc::Audience::kAll);
     // Many routes may come at once, and one review does for all.
@@ -164,43 +180,48 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   // Its task handles the request anew.
-  template <class Request>
-  KeyUses::Held Keep(Requester to, const Request& request) {
+  template <class To, class Request>
+  KeyUses::Held Keep(To to, const Request& request) {
     std::string bytes = Encoded(request);
     const size_t size = bytes.size() + sizeof(Request);
     return {to, size, [this, to, bytes = std::move(bytes)] {
-              if (!lane_.server.IsOpen(to)) return;
+              if (!lane_.replies.IsOpen(to)) return lane_.replies.Fail(to, Code::kRetry);
               Request parked;
               WEIR_CHECK(Decode(bytes, parked));
               Handle(to, parked);
             }};
   }
 
-  // The lane may have been frozen since its turn began.
-  bool IsIsolated() {
+  // For the requests that are about to look for their ranges. The lane may have been frozen since
+  // its turn began.
+  void BeginLocating(size_t request_count) {
+    lane_.loop.CountRequest(request_count);
+    standbys_.NoteRequest();
     located_at_ = lane_.loop.ExactNow();
-    return lane_.directory.isolation().HoldsAt(located_at_);
+    is_isolated_ = lane_.directory.isolation().HoldsAt(located_at_);
   }
 
-  // Null if the request was parked, refused or redirected instead.
-  template <class Request>
-  ServedRange* Locate(Requester to, const Request& request, Target target) {
-    lane_.loop.CountRequest();
-    standbys_.NoteRequest();
-    const auto unless_isolated = [&](ServedRange* range) -> ServedRange* {
-      if (!IsIsolated()) return range;
-      lane_.server.Fail(to, Code::kRetry, "the node hears neither etcd nor most memory nodes");
-      return nullptr;
-    };
-    if (ServedRange* served_range = FindServed(target)) return unless_isolated(served_range);
+  // Null if the request was parked, refused or redirected instead. Items have begun together.
+  template <class To, class Request>
+  ServedRange* Locate(To to, const Request& request, Target target) {
+    if constexpr (!std::same_as<To, ItemRequester>) BeginLocating(1);
+    ServedRange* range = FindServed(target);
+    if (range == nullptr) range = LocateUnserved(to, request, target);
+    if (range == nullptr || !is_isolated_) return range;
+    lane_.replies.Fail(to, Code::kRetry, "the node hears neither etcd nor most memory nodes");
+    return nullptr;
+  }
+
+  template <class To, class Request>
+  ServedRange* LocateUnserved(To to, const Request& request, Target target) {
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds()) || claim.holds_back()) continue;
       constexpr bool kIsWrite = std::same_as<Request, wire::Write>;
-      if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr)
-        return unless_isolated(starting);
+      if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr) return starting;
       // It will arrive anew, as nothing keeps others from passing it meanwhile.
-      KeyUses::Held kept = Keep({to, to.arrived}, request);
+      to.noted = Instant::min();
+      KeyUses::Held kept = Keep(to, request);
       claim.Park(to, kept.size, kIsWrite, std::move(kept.resume));
       return nullptr;
     }
@@ -208,19 +229,19 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     const std::optional<Route> hint =
         target.below ? directory.FindBelow(target.key) : directory.Find(target.key);
     if (hint) Doubt(*hint);
-    lane_.server.Fail(to, Code::kElsewhere, Encoded(hint));
+    lane_.replies.Fail(to, Code::kElsewhere, Encoded(hint));
     return nullptr;
   }
 
   // Of a read at the commit points of ranges that Locate() has just found. False if it must wait,
   // or was refused.
-  template <class Request>
-  bool Passes(Requester& to, const Request& request, std::span<ServedRange* const> ranges,
+  template <class To, class Request>
+  bool Passes(To& to, const Request& request, std::span<ServedRange* const> ranges,
               const KeyUses::Keys& keys) {
     if (request.party.value == wire::kBystander) return true;
-    const KeyUses::Sender sender = KeyUses::SenderOf(request.party);
-    if (std::ranges::any_of(ranges,
-                            [&](ServedRange* range) { return !range->uses().HasNotedRead(to); })) {
+    const Sender sender = KeyUses::SenderOf(request.party);
+    if (std::ranges::any_of(
+            ranges, [&](ServedRange* range) { return !range->uses().HasNotedRead(to.noted); })) {
       if (RefuseIfReserved(to, ranges, keys, sender)) return false;
       to.noted = located_at_;
       RangeId met_in = 0;
@@ -233,33 +254,29 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
         return false;
       }
     }
-    const auto behind = std::ranges::find_if(
-        ranges, [&](ServedRange* range) { return range->uses().MissesOverdueWrite(keys, to); });
+    const auto behind = std::ranges::find_if(ranges, [&](ServedRange* range) {
+      return range->uses().MissesOverdueWrite(keys, to.noted);
+    });
     if (behind != ranges.end()) (*behind)->uses().AwaitCommit(Keep(to, request));
     return behind == ranges.end();
   }
 
-  bool RefuseIfReserved(Requester to, std::span<ServedRange* const> ranges,
-                        const KeyUses::Keys& keys, KeyUses::Sender sender) {
+  template <class To>
+  bool RefuseIfReserved(const To& to, std::span<ServedRange* const> ranges,
+                        const KeyUses::Keys& keys, Sender sender) {
     const bool is_reserved = std::ranges::any_of(ranges, [&](ServedRange* range) {
       return range->uses().IsReserved(keys, sender, located_at_);
     });
-    if (is_reserved) lane_.server.Fail(to, Code::kRetry, "the keys wait for a long write");
+    if (is_reserved) lane_.replies.Fail(to, Code::kRetry, "the keys wait for a long write");
     return is_reserved;
   }
 
-  KeyUses::Held KeepWrite(Requester to, const wire::Write& request,
-                          std::span<const Operation> /*steps*/) {
-    return Keep(to, request);
-  }
-
   // It is not prepared again, or the writes behind it would pass.
-  KeyUses::Held KeepWrite(Requester to, const wire::Write& /*request*/,
-                          const std::shared_ptr<LongWrite>& write) {
-    return {to, write->bytes.size() + write->operations.size() * sizeof(Operation),
-            [this, to, write] {
-              if (lane_.server.IsOpen(to)) Submit(to, write->request, write);
-            }};
+  KeyUses::Held KeepLong(ItemRequester to, const std::shared_ptr<LongWrite>& write) {
+    return {
+        to, write->bytes.size() + write->operations.size() * sizeof(Operation), [this, to, write] {
+          lane_.replies.IsOpen(to) ? SubmitLong(to, write) : lane_.replies.Fail(to, Code::kRetry);
+        }};
   }
 
   // The client may have come because the owner is silent, and an idle owner beats rarely.
@@ -270,89 +287,159 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lane_.lease_holder.Doubt(route);
   }
 
-  void Handle(Requester to, const WithShortLists<wire::Write>& call) { Handle(to, call.request); }
+  // Reads all of a batch's items, and takes their cache misses side by side. Returns the first,
+  // unless the batch is malformed.
+  template <class Batch>
+  std::optional<Item> Open(Requester to, const Batch& batch, std::vector<Arrival<Batch>>& items) {
+    items.clear();
+    if (!wire::ReadItems<typename Batch::Item>(
+            batch.items, [&](const auto& item) { items.push_back({item, Hash(KeyOf(item))}); })) {
+      lane_.server.Fail(to, Code::kInvalid, "the batch is malformed");
+      return std::nullopt;
+    }
+    for (const Arrival<Batch>& arrival : items) lane_.key_slots.Prefetch(arrival.hash);
+    BeginLocating(items.size());
+    return lane_.replies.Open(to, Batch::kType, items.size());
+  }
 
-  void Handle(Requester to, const wire::Write& request) {
+  // A guard judges each item as the single call that it stands for.
+  template <class Request>
+  bool RefuseIfDenied(Item to, rpc::Guard* guard, const Request& request) {
+    if (guard == nullptr) return false;
+    single_call_.Clear();
+    Encode(single_call_, request);
+    const auto denial = (*guard)(static_cast<uint8_t>(Request::kType), single_call_.view());
+    if (denial) lane_.replies.Fail(to, Code::kDenied, *denial);
+    return denial.has_value();
+  }
+
+  void Handle(Requester to, const WithShortLists<wire::WriteBatch>& call) {
+    const wire::WriteBatch& batch = call.request;
+    std::optional<Item> item = Open(to, batch, arrived_writes_);
+    if (!item) return;
+    rpc::Guard* const guard = lane_.server.GuardOf(to);
+    wire::Write request = batch.Common();
+    for (const auto& [write, hash] : arrived_writes_) {
+      write.CopyTo(request);
+      if (!RefuseIfDenied(*item, guard, request)) Take({*item}, request, hash);
+      ++item->index;
+    }
+  }
+
+  void Handle(Requester to, const wire::GetBatch& batch) {
+    std::optional<Item> item = Open(to, batch, arrived_gets_);
+    if (!item) return;
+    rpc::Guard* const guard = lane_.server.GuardOf(to);
+    for (const auto& [get, hash] : arrived_gets_) {
+      const wire::Get request{get.key, get.at, get.unchanged, get.presence_only, {get.party}};
+      if (!RefuseIfDenied(*item, guard, request)) Take({*item}, request, hash);
+      ++item->index;
+    }
+  }
+
+  // A single call is a batch of one, and so is an item that has waited.
+  void Handle(Requester to, const WithShortLists<wire::Write>& call) {
+    Handle(ItemRequester{lane_.replies.Open(to, wire::Write::kType, 1)}, call.request);
+  }
+  void Handle(Requester to, const wire::Get& request) {
+    Handle(ItemRequester{lane_.replies.Open(to, wire::Get::kType, 1)}, request);
+  }
+  void Handle(ItemRequester to, const wire::Write& request) {
+    BeginLocating(1);
+    Take(to, request, Hash(wire::FirstKeyOf(request.operations)));
+  }
+  void Handle(ItemRequester to, const wire::Get& request) {
+    BeginLocating(1);
+    Take(to, request, Hash(request.key));
+  }
+
+  void Take(ItemRequester to, const wire::Get& request, uint64_t hash) {
+    if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
+    ServedRange* range = Locate(to, request, {request.key});
+    if (range == nullptr) return;
+    if ((request.at == wire::kLatest || request.unchanged) &&
+        !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(HashedKey{request.key, hash})))
+      return;
+    range->Serve(to, request, hash);
+  }
+
+  void Take(ItemRequester to, const wire::Write& request, uint64_t hash) {
     // The first test spares the usual write a look at the clock.
     if (request.number > WriteNumberMax(0) &&
         request.number > WriteNumberMax(lane_.loop.WallTime())) {
-      return lane_.server.Fail(to, Code::kBusy, "the write's number is too far ahead");
+      return lane_.replies.Fail(to, Code::kBusy, "the write's number is too far ahead");
     }
     if (request.operations.size() > rpc::Caller::kBulkSize) standbys_.NoteLargeWrite();
     const size_t count_max = lane_.options.inline_step_count_max;
     const bool is_numbered =
         std::max(request.floor_distance, request.after_distance) <= request.number;
     if (!is_numbered || !wire::DecodeOperations(request.operations, operations_, count_max)) {
-      if (is_numbered && operations_.size() == count_max) return HandleLong(to, request);
-      return lane_.server.Fail(to, Code::kInvalid, "the write is malformed");
+      if (is_numbered && operations_.size() == count_max) return TakeLong(to, request);
+      return lane_.replies.Fail(to, Code::kInvalid, "the write is malformed");
     }
     if (const Status status = wire::Validate(operations_, lane_.directory.level()); !status.ok()) {
       return RefuseInvalid(to, request, status);
     }
-    Submit(to, request, std::span<const Operation>(operations_));
+    Attempt write = Attempt::Of(to, request, operations_, hash);
+    Submit(to, request, write, KeyUses::Keys::Of(write.steps, write.first_key()));
   }
 
   // An earlier attempt may have met an owner that already knew of a higher level.
-  void RefuseInvalid(Requester to, const wire::Write& request, Status why) {
+  void RefuseInvalid(Item to, const wire::Write& request, Status why) {
     const bool may_pass = request.in_doubt && why.message == wire::kNeedsUpgrade.message;
-    lane_.server.Fail(to, may_pass ? Code::kRetry : Code::kInvalid, why.message);
+    lane_.replies.Fail(to, may_pass ? Code::kRetry : Code::kInvalid, why.message);
   }
 
-  void HandleLong(Requester to, const wire::Write& request) {
+  void TakeLong(ItemRequester to, const wire::Write& request) {
     if (lane_.waiting_bytes >= lane_.options.shares.waiting_writes) {
       CountRefusal(Refusal::kQueue);
       ++lane_.totals.refused_writes;
-      return lane_.server.Fail(to, Code::kBusy, WordsOf(Refusal::kQueue));
+      return lane_.replies.Fail(to, Code::kBusy, WordsOf(Refusal::kQueue));
     }
     lane_.waiting_bytes += request.operations.size();
     LongWrite::Prepare(lane_, request, lifetime_.Guard([this, to](const auto& write) {
       lane_.waiting_bytes -= write->bytes.size();
       if (!write->validity.ok()) return RefuseInvalid(to, write->request, write->validity);
-      Submit(to, write->request, write);
+      SubmitLong(to, write);
     }));
   }
 
-  template <class Steps>
-  void Submit(Requester to, const wire::Write& request, const Steps& steps) {
-    ServedRange* range = Locate(to, request, {FirstOf(steps).key});
+  void SubmitLong(ItemRequester to, const std::shared_ptr<LongWrite>& long_write) {
+    BeginLocating(1);
+    const std::span<const Operation> steps = long_write->operations;
+    Attempt write = Attempt::Of(to, long_write->request, steps, Hash(steps.front().key));
+    write.long_write = long_write;
+    Submit(to, long_write->request, write, *long_write->keys);
+  }
+
+  void Submit(ItemRequester to, const wire::Write& request, Attempt& write,
+              const KeyUses::Keys& keys) {
+    ServedRange* range = Locate(to, request, {write.steps.front().key});
     if (range == nullptr) return;
+    // One that is starting was found by the bounds of its claim.
+    write.is_in_bounds = unsettled_.empty();
     if (!Covers(request, range->log().range().replicas)) {
       if (!request.in_doubt) {
-        return lane_.server.Fail(to, Code::kBusy,
-                                 "the node is out of touch with most of the key's copies");
+        return lane_.replies.Fail(to, Code::kBusy,
+                                  "the node is out of touch with most of the key's copies");
       }
-      wire::Write withdrawn = request;
-      withdrawn.withdrawn = true;
-      return Pass(*range, to, withdrawn, steps, /*place=*/nullptr);
+      write.withdrawn = true;
     }
-    if (request.withdrawn) return Pass(*range, to, request, steps, /*place=*/nullptr);
+    if (write.withdrawn) return range->Serve(write);
     KeyUses::Range& uses = range->uses();
-    const KeyUses::Keys keys = KeysOf(steps);
-    const KeyUses::Sender sender = KeyUses::SenderOf(request);
-    const bool has_due_time = sender != KeyUses::kNobody && AnyWrites(steps);
-    KeyUses::Place place = has_due_time ? uses.Enter(request, keys) : nullptr;
+    const Sender sender = KeyUses::SenderOf(request);
+    if (sender != kNobody && write.writes()) write.place = uses.Enter(request, keys);
     // One that will be refused is no use of its keys. Late writes would else refuse each other.
-    const bool is_new =
-        !uses.HasNotedWrite(to) && uses.Judge(place) == KeyUses::Range::Verdict::kMayBeLogged;
+    const bool is_new = !uses.HasNotedWrite(to.noted) &&
+                        uses.Judge(write.place) == KeyUses::Range::Verdict::kMayBeLogged;
     if (is_new) {
       if (RefuseIfReserved(to, {&range, 1}, keys, sender)) return;
       to.noted = located_at_;
     }
-    const bool meets = is_new && uses.Note(keys, sender, to.noted, place);
-    if (!meets && !lane_.key_uses.FollowsHeldWrite(request))
-      return Pass(*range, to, request, steps, std::move(place));
-    lane_.key_uses.HoldWrite(KeepWrite(to, request, steps), range->log().range().id, request,
-                             std::move(place), meets);
-  }
-
-  // The list has served its purpose, and a write that waits would keep it uncounted.
-  template <class Steps>
-  static void Pass(ServedRange& range, Requester to, const wire::Write& request, const Steps& steps,
-                   KeyUses::Place place) {
-    if (request.unreached.empty()) return range.Serve(to, request, steps, std::move(place));
-    wire::Write bare = request;
-    bare.unreached.clear();
-    range.Serve(to, bare, steps, std::move(place));
+    const bool meets = is_new && uses.Note(keys, sender, to.noted, write.place);
+    if (!meets && !lane_.key_uses.FollowsHeldWrite(request)) return range->Serve(write);
+    lane_.key_uses.HoldWrite(write.long_write ? KeepLong(to, write.long_write) : Keep(to, request),
+                             range->log().range().id, request, std::move(write.place), meets);
   }
 
   void Handle(Requester to, const wire::Extend& /*request*/) {
@@ -360,24 +447,21 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
   void Handle(Requester to, const wire::Vouch& request) { vouchers_.Serve(to, request); }
 
-  bool RefuseIfLong(Requester to, std::string_view key, size_t size_max = kKeySizeMax) {
+  template <class To>
+  bool RefuseIfLong(const To& to, std::string_view key, size_t size_max = kKeySizeMax) {
     if (key.size() <= size_max) return false;
-    lane_.server.Fail(to, Code::kInvalid, "a key is limited to 4 KiB");
+    lane_.replies.Fail(to, Code::kInvalid, "a key is limited to 4 KiB");
     return true;
   }
 
   template <class Request>
-    requires std::same_as<Request, wire::Get> || std::same_as<Request, wire::Hold> ||
-             std::same_as<Request, wire::Unpin> || std::same_as<Request, wire::Renew>
+    requires std::same_as<Request, wire::Hold> || std::same_as<Request, wire::Unpin> ||
+             std::same_as<Request, wire::Renew>
   void Handle(Requester to, const Request& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
     ServedRange* range = Locate(to, request, {request.key});
     if (range == nullptr) return;
-    if constexpr (std::same_as<Request, wire::Get>) {
-      if ((request.at == wire::kLatest || request.unchanged) &&
-          !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(request.key)))
-        return;
-    } else if constexpr (std::same_as<Request, wire::Hold>) {
+    if constexpr (std::same_as<Request, wire::Hold>) {
       // A watch shows nothing but through the lookups that follow it.
       if (!request.route_only && (request.freeze || !request.watch) &&
           !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(request.keys.value)))
@@ -636,8 +720,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(Requester to, const wire::Report& /*request*/) {
     wire::Report::Reply reply{
         .totals = lane_.totals,
-        .cut_off =
-            IsIsolated() || lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
+        .cut_off = lane_.directory.isolation().HoldsAt(lane_.loop.ExactNow()) ||
+                   lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
     reply.refused_files = io::RefusedFile::All();
@@ -658,7 +742,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   Claim& ClaimFor(const wire::Take& take) {
     Claim::Host& host = *this;
-    const auto [claim, is_new] = claims_.try_emplace(take.range.id, lane_, reads_, host, take);
+    const auto [claim, is_new] = claims_.try_emplace(take.range.id, lane_, queues_, host, take);
     if (is_new) unsettled_.insert(take.range.id);
     lane_.claimed.insert(take.range.id);
     review_timer_.Within(kReviewPeriod);
@@ -764,7 +848,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   static constexpr Duration kReviewPeriod = 1s;
 
   owner::Lane lane_;
-  LaneReads reads_;
+  LaneQueues queues_;
   Vouchers vouchers_{lane_};
   MoveFeed move_feed_{lane_.loop, lane_.server};
   Standbys standbys_{lane_, move_feed_};
@@ -779,7 +863,12 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::vector<ServedRange*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
-  Instant located_at_;  // Read afresh for each request that finds its range.
+  std::vector<Arrival<wire::WriteBatch>> arrived_writes_;
+  std::vector<Arrival<wire::GetBatch>> arrived_gets_;
+  Buffer single_call_;
+  // See BeginLocating().
+  Instant located_at_;
+  bool is_isolated_ = false;
   std::list<std::optional<CommitCheck>> split_checks_;
   LaneHolds lane_holds_{lane_, [this](RangeId id) {
                           const auto claim = claims_.find(id);

@@ -106,6 +106,9 @@ Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
       return DenyAs<wire::HoldLane>(user, fields);
     case OwnerCall::kCursor:
       return DenyAs<wire::Cursor>(user, fields);
+    // The lane has each of their items judged as a single call.
+    case OwnerCall::kWriteBatch:
+    case OwnerCall::kGetBatch:
     // These tell only of routes, positions and clocks, or give back what a caller has left.
     case OwnerCall::kRelease:
     case OwnerCall::kReleaseLane:

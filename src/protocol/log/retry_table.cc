@@ -8,13 +8,18 @@ namespace {
 constexpr size_t kClientOverhead = 20;
 constexpr size_t kEntryOverhead = 12;
 
-// The end of the entries below the floor, and their bytes.
-auto Below(auto& outcomes, uint64_t floor) {
+size_t BytesOf(const NumberedOutcomes& outcomes) {
+  return kEntryOverhead * outcomes.count() + outcomes.outcomes_size();
+}
+
+// Of the entries below the floor.
+size_t BytesOf(const NumberedOutcomes& outcomes, uint64_t floor) {
   size_t bytes = 0;
-  auto end = outcomes.begin();
-  for (; end != outcomes.end() && end->first < floor; ++end)
-    bytes += kEntryOverhead + end->second.size();
-  return std::pair(end, bytes);
+  outcomes.ForEach([&](uint64_t number, std::string_view one) {
+    bytes += number < floor ? kEntryOverhead + one.size() : 0;
+    return number < floor;
+  });
+  return bytes;
 }
 
 }  // namespace
@@ -34,9 +39,11 @@ RetryTable::Image RetryTable::ToImage() const {
   image.clients.reserve(clients_.size());
   for (const auto& [id, client] : clients_) {
     Image::Client& stored = image.clients.emplace_back(id, client.floor);
-    stored.entries.reserve(client.outcomes.size());
-    for (const auto& [number, outcomes] : client.outcomes)
-      stored.entries.push_back({number, outcomes});
+    stored.entries.reserve(client.outcomes.count());
+    client.outcomes.ForEach([&](uint64_t number, std::string_view outcomes) {
+      stored.entries.push_back({number, std::string(outcomes)});
+      return true;
+    });
   }
   std::ranges::sort(image.clients, {}, [](const Image::Client& one) { return one.id.value; });
   return image;
@@ -45,9 +52,7 @@ RetryTable::Image RetryTable::ToImage() const {
 std::optional<std::string_view> RetryTable::Find(uint64_t client, uint64_t number) const {
   const auto known = clients_.find(client);
   if (known == clients_.end() || number > known->second.highest) return std::nullopt;
-  const auto entry = known->second.outcomes.find(number);
-  if (entry == known->second.outcomes.end()) return std::nullopt;
-  return entry->second;
+  return known->second.outcomes.Find(number);
 }
 
 uint64_t RetryTable::FloorOf(uint64_t client) const {
@@ -80,9 +85,7 @@ RetryTable::Client& RetryTable::FindOrAdd(uint64_t id) {
 }
 
 void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcomes) {
-  const size_t count = client.outcomes.size();
-  client.outcomes.try_emplace(client.outcomes.end(), number, outcomes);
-  if (client.outcomes.size() == count) return;
+  if (!client.outcomes.Add(number, outcomes)) return;
   client.highest = std::max(client.highest, number);
   bytes_ += kEntryOverhead + outcomes.size();
 }
@@ -105,7 +108,7 @@ void RetryTable::Forget(uint64_t horizon) {
   for (auto next = clients_.begin(); next != clients_.end();) {
     const auto known = next++;
     RaiseFloor(known->second, horizon_);
-    if (!known->second.outcomes.empty() || known->second.floor != horizon_) continue;
+    if (known->second.outcomes.count() > 0 || known->second.floor != horizon_) continue;
     clients_.erase(known);
     bytes_ -= kClientOverhead;
   }
@@ -123,10 +126,11 @@ uint64_t RetryTable::HighestWith(absl::FunctionRef<bool(std::string_view)> test,
                                  uint64_t limit) const {
   uint64_t highest = 0;
   for (const auto& [id, client] : clients_) {
-    for (const auto& [number, outcomes] : client.outcomes) {
-      if (number > limit) break;
+    client.outcomes.ForEach([&](uint64_t number, std::string_view outcomes) {
+      if (number > limit) return false;
       if (!outcomes.empty() && test(outcomes)) highest = std::max(highest, number);
-    }
+      return true;
+    });
   }
   return highest;
 }
@@ -134,15 +138,16 @@ uint64_t RetryTable::HighestWith(absl::FunctionRef<bool(std::string_view)> test,
 size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
   const auto known = clients_.find(client);
   if (known == clients_.end()) return bytes_;
-  return bytes_ - Below(known->second.outcomes, floor).second;
+  return bytes_ - BytesOf(known->second.outcomes, floor);
 }
 
 size_t RetryTable::BytesBelow(uint64_t horizon) const {
   size_t bytes = 0;
   for (const auto& [id, client] : clients_) {
-    const auto [end, entry_bytes] = Below(client.outcomes, horizon);
+    const size_t entry_bytes = BytesOf(client.outcomes, horizon);
     bytes += entry_bytes;
-    if (end == client.outcomes.end() && client.floor <= horizon) bytes += kClientOverhead;
+    if (entry_bytes == BytesOf(client.outcomes) && client.floor <= horizon)
+      bytes += kClientOverhead;
   }
   return bytes;
 }
@@ -150,9 +155,9 @@ size_t RetryTable::BytesBelow(uint64_t horizon) const {
 void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   if (floor <= client.floor) return;
   client.floor = floor;
-  const auto [end, bytes] = Below(client.outcomes, floor);
-  bytes_ -= bytes;
-  client.outcomes.erase(client.outcomes.begin(), end);
+  bytes_ -= BytesOf(client.outcomes);
+  client.outcomes.DropBelow(floor);
+  bytes_ += BytesOf(client.outcomes);
 }
 
 }  // namespace weir::log

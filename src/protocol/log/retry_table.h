@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
@@ -8,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/log/numbered_outcomes.h"
 #include "protocol/log/record.h"
 
 namespace weir::log {
@@ -78,8 +78,7 @@ class RetryTable {
   struct Client {
     uint64_t floor = 0;
     uint64_t highest = 0;  // Spares a new write the search.
-    // By number. Writes that must read are logged in any order.
-    absl::btree_map<uint64_t, std::string> outcomes;
+    NumberedOutcomes outcomes;
 
     uint64_t newest() const { return std::max(highest, floor); }
   };

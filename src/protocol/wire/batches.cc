@@ -5,8 +5,8 @@
 namespace weir::wire {
 namespace {
 
-// An item's first two bytes hold its flags, and say which other fields follow.
-enum WriteFlag : uint16_t {
+// An item's first byte holds its flags, and says which other fields follow.
+enum WriteFlag : uint8_t {
   kHasFloor = 1,
   kHasAfter = 2,
   kHasParty = 4,
@@ -15,15 +15,13 @@ enum WriteFlag : uint16_t {
   kInDoubt = 32,
   kWithdrawn = 64,
   kInsists = 128,
-  kWriteIsSheddable = 256,
 };
-enum ReadFlag : uint16_t {
+enum ReadFlag : uint8_t {
   kPresenceOnly = 1,
   kForWrite = 2,
   kHasReadingParty = 4,
   kHasStamp = 8,
   kUnchanged = 16,
-  kReadIsSheddable = 32,
 };
 
 // Makes small steps small numbers, backward ones too.
@@ -38,13 +36,13 @@ class ItemOut {
         last_field_(last_field),
         start_(out.Reserve(8 * kVarintSizeMax + last_field.size())) {}
 
-  void Flag(uint16_t flag, bool is_set) { flags_ |= is_set ? flag : 0; }
+  void Flag(uint8_t flag, bool is_set) { flags_ |= is_set ? flag : 0; }
   void Number(uint64_t number) { next_ = PutVarint(next_, number); }
-  void NumberIf(uint16_t flag, bool is_set, uint64_t number) {
+  void NumberIf(uint8_t flag, bool is_set, uint64_t number) {
     Flag(flag, is_set);
     if (is_set) Number(number);
   }
-  void FixedIf(uint16_t flag, bool is_set, uint64_t number) {
+  void FixedIf(uint8_t flag, bool is_set, uint64_t number) {
     Flag(flag, is_set);
     Save(next_, number);
     next_ += is_set ? sizeof number : 0;
@@ -60,14 +58,14 @@ class ItemOut {
   Buffer& out_;
   std::string_view last_field_;
   char* start_;
-  char* next_ = start_ + sizeof(uint16_t);
-  uint16_t flags_ = 0;
+  char* next_ = start_ + sizeof(uint8_t);
+  uint8_t flags_ = 0;
 };
 
-bool GetFlags(Reader& reader, uint16_t& flags) {
+bool GetFlags(Reader& reader, uint8_t& flags) {
   const std::string_view rest = reader.rest();
   if (rest.size() < sizeof flags) return false;
-  flags = Load<uint16_t>(rest.data());
+  flags = Load<uint8_t>(rest.data());
   reader = Reader(rest.substr(sizeof flags));
   return true;
 }
@@ -93,15 +91,14 @@ void WriteBatch::Item::Put(Buffer& out, Context& last) const {
   item.Flag(kInDoubt, in_doubt);
   item.Flag(kWithdrawn, withdrawn);
   item.Flag(kInsists, insists);
-  item.Flag(kWriteIsSheddable, sheddable);
   item.Finish();
   last = {number, floor, party, deadline};
 }
 
 bool WriteBatch::Item::Get(Reader& reader, Context& last) {
-  uint16_t flags = 0;
+  uint8_t flags = 0;
   uint64_t step = 0;
-  if (!GetFlags(reader, flags) || flags >= 2 * kWriteIsSheddable || !reader(step)) return false;
+  if (!GetFlags(reader, flags) || !reader(step)) return false;
   number = last.number + UnZigZag(step);
   floor_distance = number - last.floor;
   party = last.party;
@@ -117,7 +114,6 @@ bool WriteBatch::Item::Get(Reader& reader, Context& last) {
   in_doubt = (flags & kInDoubt) != 0;
   withdrawn = (flags & kWithdrawn) != 0;
   insists = (flags & kInsists) != 0;
-  sheddable = (flags & kWriteIsSheddable) != 0;
   last = {number, number - floor_distance, party, deadline};
   return reader(operations);
 }
@@ -128,24 +124,21 @@ void GetBatch::Item::Put(Buffer& out, Context& last) const {
   item.NumberIf(kHasStamp, at != kLatest, at.epoch);
   item.NumberIf(kHasStamp, at != kLatest, at.position);
   item.Flag(kUnchanged, unchanged);
-  item.Flag(kReadIsSheddable, sheddable);
   item.Flag(kPresenceOnly, presence_only);
   item.Finish();
   last.party = party;
 }
 
 bool GetBatch::Item::Get(Reader& reader, Context& last) {
-  uint16_t flags = 0;
+  uint8_t flags = 0;
   if (!GetFlags(reader, flags) ||
-      (flags & ~(kHasReadingParty | kHasStamp | kUnchanged | kPresenceOnly | kReadIsSheddable)) !=
-          0 ||
+      (flags & ~(kHasReadingParty | kHasStamp | kUnchanged | kPresenceOnly)) != 0 ||
       ((flags & kHasReadingParty) != 0 && !GetFixed(reader, last.party)) ||
       ((flags & kHasStamp) != 0 && !reader(at))) {
     return false;
   }
   party = last.party;
   unchanged = (flags & kUnchanged) != 0;
-  sheddable = (flags & kReadIsSheddable) != 0;
   presence_only = (flags & kPresenceOnly) != 0;
   return reader(key);
 }
@@ -159,7 +152,7 @@ void LookupBatch::Item::Put(Buffer& out, Context& /*last*/) const {
 }
 
 bool LookupBatch::Item::Get(Reader& reader, Context& /*last*/) {
-  uint16_t flags = 0;
+  uint8_t flags = 0;
   if (!GetFlags(reader, flags) || (flags & ~(kPresenceOnly | kForWrite)) != 0) return false;
   presence_only = (flags & kPresenceOnly) != 0;
   for_write = (flags & kForWrite) != 0;

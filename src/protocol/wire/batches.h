@@ -15,7 +15,6 @@
 
 #include "common/base/buffer.h"
 #include "common/base/codec.h"
-#include "common/rpc/overload.h"
 #include "protocol/wire/replica_calls.h"
 
 namespace weir::wire {
@@ -108,6 +107,20 @@ struct WriteBatch {
     void Put(Buffer& out, Context& last) const;
     bool Get(Reader& reader, Context& last);
 
+    // Sets these fields, and no others.
+    void CopyTo(Write& write) const {
+      write.number = number;
+      write.floor_distance = floor_distance;
+      write.after_distance = after_distance;
+      write.operations = operations;
+      write.party = party;
+      write.deadline = deadline;
+      write.overdue_us = {overdue_us};
+      write.in_doubt = in_doubt;
+      write.withdrawn = withdrawn;
+      write.insists = {insists};
+    }
+
     uint64_t number = 0;
     uint64_t floor_distance = 0;
     uint64_t after_distance = 0;
@@ -118,15 +131,18 @@ struct WriteBatch {
     bool in_doubt = false;
     bool withdrawn = false;
     bool insists = false;
-    bool sheddable = false;  // See rpc::Sheddable. The call itself is not.
   };
+
+  // What all its items have in common.
+  Write Common() const {
+    return {.client = client, .lease_period = lease_period, .unreached = unreached};
+  }
 
   Fixed64 client;
   uint64_t lease_period = 0;
   std::vector<std::string> unreached;
-  rpc::QueueClock::Stamp made = 0;
   std::string_view items;
-  WEIR_FIELDS(client, lease_period, unreached, made, items)
+  WEIR_FIELDS(client, lease_period, unreached, items)
 };
 
 // Lookups in any ranges.
@@ -148,12 +164,10 @@ struct GetBatch {
     Stamp at = kLatest;
     bool unchanged = false;
     bool presence_only = false;
-    bool sheddable = false;  // As in WriteBatch.
   };
 
-  rpc::QueueClock::Stamp made = 0;
   std::string_view items;
-  WEIR_FIELDS(made, items)
+  WEIR_FIELDS(items)
 };
 
 // An owner's lookups in one replica, at one point.

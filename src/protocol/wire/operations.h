@@ -18,6 +18,15 @@ void EncodeOperation(Buffer& out, const Operation& step);
 [[nodiscard]] bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations,
                                     size_t count_max = SIZE_MAX);
 
+// The key of the first operation. It is empty if that is malformed.
+inline std::string_view FirstKeyOf(std::string_view bytes) {
+  Operation::Kind kind{};
+  Operation::Condition condition{};
+  Operation::Report report{};
+  std::string_view key;
+  return Reader(bytes)(kind, condition, report, key) ? key : std::string_view();
+}
+
 // For the bounds of an interval. A scan resumes just after a key, which takes one byte more.
 inline constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
 

@@ -26,9 +26,9 @@ Histogram takeover_lengths("weir_owner_takeover_seconds",
 
 }  // namespace
 
-Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
+Claim::Claim(Lane& lane, LaneQueues& queues, Host& host, wire::Take take)
     : lane_(lane),
-      reads_(reads),
+      queues_(queues),
       host_(host),
       take_(std::move(take)),
       takers_(lane.loop, kTakerPatience,
@@ -166,9 +166,9 @@ void Claim::Adopt(Adoption adoption) {
   ordered_ = adoption.recovery_order.has_value();
   adoption.sole_copy = ordered_ && take_.sole_copy;
   take_ = {adoption.state.range, adoption.epoch};
-  served_range_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this),
+  served_range_.emplace(lane_, queues_, static_cast<Replicator::Listener&>(*this),
                         std::move(adoption), past_);
-  joiner_.emplace(lane_, reads_.scans, served_range_->log(), served_range_->time().clocks(), host_,
+  joiner_.emplace(lane_, queues_.scans, served_range_->log(), served_range_->time().clocks(), host_,
                   static_cast<Joiner::Listener&>(*this));
   if (joiner_->sealed()) host_.OnSealed(*this);
   ResumeWritesIfStarting();
@@ -205,16 +205,16 @@ void Claim::OnJoined() {
   End();
 }
 
-void Claim::Park(rpc::ReplyTo to, size_t size, bool is_write, Task resume) {
+void Claim::Park(const Asker& to, size_t size, bool is_write, Task resume) {
   if (lane_.parked_bytes >= lane_.options.shares.parked_calls)
-    return lane_.server.Fail(to, Code::kRetry, Obstacle());
+    return lane_.replies.FailAny(to, Code::kRetry, Obstacle());
   lane_.parked_bytes += size;
   (is_write ? parked_writes_ : parked_).Add(0, {to, size, std::move(resume)});
 }
 
 void Claim::TurnAway(Parked& request) {
   lane_.parked_bytes -= request.size;
-  lane_.server.Fail(request.to, Code::kRetry, Obstacle());
+  lane_.replies.FailAny(request.to, Code::kRetry, Obstacle());
 }
 
 std::vector<Task> Claim::Unpark(bool only_writes) {

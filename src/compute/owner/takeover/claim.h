@@ -32,7 +32,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   };
 
   // Starts out waiting.
-  Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take);
+  Claim(Lane& lane, LaneQueues& queues, Host& host, wire::Take take);
 
   // Starts a take-over, unless the claim is as good as the one asked for, and answers `to` once
   // the range is known to be served here.
@@ -59,7 +59,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
 
   // Runs `resume` once the claim serves or has ended, or answers kRetry if that takes too long.
   // A write is resumed as soon as StartingForWrites() would take it.
-  void Park(rpc::ReplyTo to, size_t size, bool is_write, Task resume);
+  void Park(const Asker& to, size_t size, bool is_write, Task resume);
   // Whether requests had better go to the last owner, which it has not fenced.
   bool holds_back() const { return takeover_ && takeover_->holds_back(); }
   // Null unless writes may be logged behind a start record that has yet to commit.
@@ -78,7 +78,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
 
  private:
   struct Parked {
-    rpc::ReplyTo to;
+    Asker to;
     size_t size;
     Task resume;
   };
@@ -106,7 +106,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   std::string Obstacle() const;
 
   Lane& lane_;
-  LaneReads& reads_;
+  LaneQueues& queues_;
   Host& host_;
   wire::Take take_;
   log::Rank commit_;  // The furthest that a served range of this claim has committed.

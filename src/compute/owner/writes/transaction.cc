@@ -285,8 +285,9 @@ class Evaluation {
 }  // namespace
 
 Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches,
-                TimeSpan now) {
-  Effect effect;
+                TimeSpan now, Buffer spare) {
+  spare.Clear();
+  Effect effect{.outcomes = std::move(spare)};
   Evaluation(values, watches, now, effect).Run(operations);
   return effect;
 }

@@ -29,9 +29,10 @@ struct Effect {
 };
 
 // Works out the effect, given the value of every key that must be read. If a check or any other
-// step fails, or a limit is passed, it has no mutations, and its outcomes say why.
+// step fails, or a limit is passed, it has no mutations, and its outcomes say why. They use the
+// room of `spare`.
 Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches,
-                TimeSpan now = {});
+                TimeSpan now = {}, Buffer spare = {});
 // For a kEraseRange in a range with these bounds.
 Effect EvaluateClear(const Operation& step, const Bounds& range);
 

@@ -63,6 +63,7 @@ class Values {
   // Adds the keys that the steps must read. Sort() must follow the last call.
   // A watch must read too if its key may have a deadline.
   void Want(std::span<const Operation> steps, bool has_deadlines = false);
+  void Clear() { entries_.clear(); }
   // Leaves one entry for each key.
   void Sort();
 
@@ -71,7 +72,7 @@ class Values {
   std::span<Entry> entries() { return {entries_.data(), entries_.size()}; }
 
  private:
-  absl::InlinedVector<Entry, 2> entries_;
+  absl::InlinedVector<Entry, 1> entries_;
 };
 
 }  // namespace weir::owner

@@ -1,10 +1,9 @@
 #include "compute/owner/writes/writes.h"
 
-#include <absl/cleanup/cleanup.h>
-
+#include <algorithm>
 #include <functional>
-#include "common/base/check.h"
 
+#include "common/base/check.h"
 #include "common/base/counter.h"
 #include "protocol/wire/operations.h"
 
@@ -51,14 +50,12 @@ Counter late("weir_owner_writes_past_deadline_total",
 Counter refusals_logged("weir_owner_refusals_logged_total",
                         "Writes in doubt that were refused for good");
 
-size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
+size_t CostOf(const Attempt& write) { return 256 + write.operations.size(); }
 
-uint64_t PartyOf(const wire::Write& request) { return request.client + request.party; }
-
-bool MayLogUnforeseen(std::span<const Operation> operations) {
-  return std::ranges::any_of(operations, [](const Operation& step) {
-    return wire::Modifies(step) && !wire::AddsInteger(step);
-  });
+bool MayLogUnforeseen(const Attempt& write) {
+  return write.puts() && std::ranges::any_of(write.steps, [](const Operation& step) {
+           return wire::Modifies(step) && !wire::AddsInteger(step);
+         });
 }
 
 // Such a deadline has yet to come, but its key would be gone at once.
@@ -72,14 +69,12 @@ bool NamesDeadlineBetween(std::span<const Operation> operations, UnixMs now, Uni
                                   });
 }
 
-bool HasKeyIn(std::span<const Values::Entry> sorted, const Bounds& keys) {
-  const auto first =
-      std::ranges::lower_bound(sorted, std::string_view(keys.start), {}, &Values::Entry::key);
-  return first != sorted.end() && keys.Contains(first->key());
+uint64_t GroupNameOf(const Attempt& write) {
+  return write.first_key().HashOf(GroupOf(write.steps.front().key));
 }
 
 // No operations stand for a refusal.
-bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
+bool HasRoomToRemember(const log::RetryTable& retries, const Attempt& write,
                        std::span<const Operation> operations) {
   if (retries.bytes() <= kRetryBytesMaxForValues) return true;
   const bool returns_values =
@@ -88,179 +83,141 @@ bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& reques
   const size_t write_bytes_max = returns_values ? kRetryBytesMaxForValues : kRetryBytesMax;
   const size_t bytes_max = operations.empty() ? kRetryBytesMaxForRefusals : write_bytes_max;
   return retries.bytes() <= bytes_max ||
-         retries.BytesWithFloor(request.client, request.number - request.floor_distance) <=
-             bytes_max;
+         retries.BytesWithFloor(write.client, write.floor()) <= bytes_max;
 }
 
 }  // namespace
 
-Writes::Waiting::Waiting(Requester reply_to, const wire::Write& attempt,
-                         std::span<const Operation> steps, KeyUses::Place its_place)
-    : to(reply_to),
-      request(attempt),
-      place(std::move(its_place)),
-      steps_(steps.begin(), steps.end()) {
-  bytes_.Append(attempt.operations);
-  request.operations = bytes_.view();
-  for (Operation& step : steps_) {
-    for (std::string_view* field : {&step.key, &step.value, &step.expected}) {
-      const size_t offset = field->empty() ? 0 : field->data() - attempt.operations.data();
-      *field = request.operations.substr(offset, field->size());
-    }
-  }
-}
-
-Writes::Waiting::Waiting(Requester reply_to, std::shared_ptr<LongWrite> write,
-                         KeyUses::Place its_place)
-    : to(reply_to),
-      request(write->request),
-      long_write(std::move(write)),
-      place(std::move(its_place)) {}
-
-Writes::Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups,
-               KeyUses::Range& uses)
+Writes::Writes(Lane& lane, Shared& shared, Replicator& log, RangeTime& time,
+               Reads<wire::Lookup>& lookups, KeyUses::Range& uses)
     : lane_(lane),
+      shared_(shared),
       log_(log),
       time_(time),
       lookups_(lookups),
       uses_(uses),
       admission_(lane, log),
-      uncommitted_(
-          lane.loop, Replicator::kPatience,
-          [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
-      watches_(lane.watches, lane.loop.Random(), log.range().id,
-               log.state().history.terms.back().start),
+      uncommitted_(lane.loop, lane.replies),
+      keys_(lane, log.range().id, log.state().history.terms.back().start),
       horizon_(lane.loop, log, lane.options.old_retries_size_max) {
   CountResults();
 }
 
-void Writes::Submit(Requester to, const wire::Write& request, std::span<const Operation> operations,
-                    KeyUses::Place place) {
-  if (AnswerIfLogged(to, request)) return;
-  if (request.withdrawn) return LogRefusal(Waiting(to, request, operations));
-  if (RefuseIfLate(to, request, operations, place)) return;
-  const Admission::Applicant applicant = ApplicantFor(request, operations);
-  if (!request.in_doubt && admission_.Sheds(applicant)) return Refuse(to, Refusal::kBacklog);
-  if (admission_.Passes(applicant)) return Admit(to, request, operations, std::move(place));
-  if (HasRoomToWait(to, request))
-    AwaitAdmission(applicant, Waiting(to, request, operations, std::move(place)));
+void Writes::Submit(Attempt& write) {
+  if (AnswerIfLogged(write)) return;
+  if (write.withdrawn) return LogRefusal(write);
+  if (RefuseIfLate(write)) return;
+  const Admission::Applicant applicant = ApplicantFor(write);
+  if (!write.in_doubt && !write.long_write && admission_.Sheds(applicant))
+    return Refuse(write.to, Refusal::kBacklog);
+  admission_.Passes(applicant) ? Admit(write) : AwaitAdmission(applicant, write);
 }
 
-void Writes::Submit(Requester to, const wire::Write& request,
-                    const std::shared_ptr<LongWrite>& write, KeyUses::Place place) {
-  if (AnswerIfLogged(to, request)) return;
-  if (request.withdrawn) return LogRefusal(Waiting(to, write, nullptr));
-  if (RefuseIfLate(to, request, write->operations, place)) return;
-  const auto applicant = admission_.ApplicantOf(PartyOf(request), kKiB, write->puts);
-  if (admission_.Passes(applicant)) return Queue(Waiting(to, write, std::move(place)));
-  if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, write, std::move(place)));
-}
-
-void Writes::AwaitAdmission(const Admission::Applicant& applicant, Waiting write) {
-  admission_.Wait(applicant, [this, write = std::move(write)](Code code, Refusal why) mutable {
-    EndWait(write.request);
-    if (!lane_.server.IsOpen(write.to)) return;
-    if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
-    if (AnswerIfLogged(write.to, write.request)) return;
-    if (code == Code::kBusy) return TurnAway(write, code, why);
-    if (write.long_write) return Queue(std::move(write));
-    Admit(write.to, write.request, write.steps(), std::move(write.place));
+void Writes::AwaitAdmission(const Admission::Applicant& applicant, Attempt& write) {
+  if (!HasRoomToWait(write)) return;
+  admission_.Wait(applicant, [this, kept = Keep(write)](Code code, Refusal why) {
+    EndWait(*kept);
+    if (code == Code::kRetry || !lane_.replies.IsOpen(kept->to))
+      return lane_.replies.Fail(kept->to, Code::kRetry);
+    if (AnswerIfLogged(*kept)) return;
+    code == Code::kBusy ? TurnAway(*kept, code, why) : Admit(*kept);
   });
 }
 
-// The size of a write that must read is known only afterwards, and it then applies again.
-Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
-                                          std::span<const Operation> operations) {
-  const size_t size = std::ranges::all_of(operations, wire::IsBlind)
-                          ? Replicator::SizeOf(MutationsOf(operations), "")
-                          : std::min(CostOf(request), kKiB);
-  return admission_.ApplicantOf(PartyOf(request), size, wire::HasPut(operations));
+// The size of a write that must be decided is known only afterwards, and it then applies again.
+Admission::Applicant Writes::ApplicantFor(const Attempt& write) {
+  const size_t size = !write.long_write && std::ranges::all_of(write.steps, wire::IsBlind)
+                          ? Replicator::SizeOf(MutationsOf(write), "")
+                          : std::min(CostOf(write), kKiB);
+  return admission_.ApplicantOf(write.party, size, write.puts());
 }
 
-std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
-  std::vector<log::Mutation>& mutations = lane_.mutations;
-  mutations.resize(operations.size());
-  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], {});
+std::span<const log::Mutation> Writes::MutationsOf(const Attempt& write) {
+  std::vector<log::Mutation>& mutations = shared_.mutations;
+  mutations.resize(write.steps.size());
+  for (size_t i = 0; i < mutations.size(); ++i) mutations[i] = MutationOf(write.steps[i], {});
   return mutations;
 }
 
-bool Writes::NeedsClocks(const Waiting& write) const {
-  return time_.has_deadlines() ||
-         (write.long_write ? write.long_write->sets_deadlines
-                           : std::ranges::any_of(write.steps(), wire::SetsDeadline));
+bool Writes::NeedsClocks(const Attempt& write) const {
+  return time_.has_deadlines() || write.sets_deadlines();
 }
 
 void Writes::OnProgress() {
-  recent_keys_.OnCommit(log_.commit());
-  std::optional<Instant> newest;
-  uncommitted_.Release(log_.commit(), [&](const Acknowledgment& write) {
-    Answer(write.to, write.outcomes);
-    newest = write.since;
-  });
-  if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
+  keys_.OnCommit(log_.commit());
+  if (const std::optional<Instant> newest = uncommitted_.Release(log_.commit()))
+    admission_.OnCommit(lane_.loop.now() - *newest);
   CountResults();
   admission_.OnProgress();
 }
 
 void Writes::Abort() {
+  aborted_ = true;
   lifetime_.Renew();
+  lookups_.Abort(log_);  // They point into the groups.
   presence_checks_.clear();
   horizon_.Stop();
   uncommitted_.GiveUpAll();
   admission_.Abort();
   due_groups_.clear();
-  reading_groups_.clear();
   while (!paced_groups_.empty()) paced_groups_.Pop();
-  for (const auto& [name, group] : std::exchange(groups_, {})) {
-    for (const Waiting& write : group.queue.items().subspan(group.decided_count))
-      lane_.server.Fail(write.to, Code::kRetry);
+  // In an order that the simulator can repeat.
+  std::vector<const Group*> groups;
+  for (const auto& [name, group] : groups_) groups.push_back(group.get());
+  std::ranges::sort(groups, {}, &Group::name);
+  for (const Group* group : groups) {
+    for (const Kept& write : group->queue.items().subspan(group->decided_count))
+      lane_.replies.Fail(write->to, Code::kRetry);
   }
+  groups_.clear();
 }
 
-bool Writes::HasRoomToWait(Requester to, const wire::Write& request) {
+bool Writes::HasRoomToWait(const Attempt& write) {
   const size_t share = lane_.options.shares.waiting_writes;
   if (waiting_bytes_ >= (lane_.waiting_bytes >= share ? kWaitingBytesMin : share / 2)) {
-    Refuse(to, Refusal::kQueue);
+    Refuse(write.to, Refusal::kQueue);
     return false;
   }
-  waiting_bytes_ += CostOf(request);
-  lane_.waiting_bytes += CostOf(request);
+  waiting_bytes_ += CostOf(write);
+  lane_.waiting_bytes += CostOf(write);
   return true;
 }
 
-void Writes::EndWait(const wire::Write& request) {
-  waiting_bytes_ -= CostOf(request);
-  lane_.waiting_bytes -= CostOf(request);
+void Writes::EndWait(const Attempt& write) {
+  WEIR_CHECK(waiting_bytes_ >= CostOf(write));
+  waiting_bytes_ -= CostOf(write);
+  lane_.waiting_bytes -= CostOf(write);
 }
 
-bool Writes::AnswerIfLogged(Requester to, const wire::Write& request) {
-  const auto outcomes = log_.retries().Find(request.client, request.number);
+bool Writes::AnswerIfLogged(const Attempt& write) {
+  const auto outcomes = log_.retries().Find(write.client, write.number);
   if (!outcomes) return false;
   repeated.Add();
-  Acknowledge(to, *outcomes);
+  Acknowledge(write.to, *outcomes);
   return true;
 }
 
-bool Writes::AwaitsPredecessor(const wire::Write& request) const {
-  return request.after_distance != 0 && request.after_distance <= request.floor_distance &&
-         !log_.retries().IsDoneWith(request.client, request.number - request.after_distance) &&
-         !log_.retries().Find(request.client, request.number - request.after_distance);
+bool Writes::AwaitsPredecessor(const Attempt& write) const {
+  return write.after_distance != 0 && write.after_distance <= write.floor_distance &&
+         !log_.retries().IsDoneWith(write.client, write.number - write.after_distance) &&
+         !log_.retries().Find(write.client, write.number - write.after_distance);
 }
 
-bool Writes::RefuseIfOutOfPlace(Requester to, const wire::Write& request,
-                                std::span<const Operation> operations, bool as_refusal) {
+bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
   const log::RetryTable& retries = log_.retries();
-  if (!log_.range().bounds.Contains(operations.front().key) || log_.state().sealed != 0) {
-    lane_.server.Fail(to, Code::kRetry, "the range was split or joined");
-  } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
+  const bool is_in_bounds =
+      write.is_in_bounds || log_.range().bounds.Contains(write.steps.front().key);
+  if (!is_in_bounds || log_.state().sealed != 0) {
+    lane_.replies.Fail(write.to, Code::kRetry, "the range was split or joined");
+  } else if (const uint64_t floor = retries.FloorOf(write.client); write.number < floor) {
     // A client that only passed a floor which trails by far would soon be below it again.
     const Fixed64 next_floor = std::max(floor, horizon_.HighestByClock());
-    lane_.server.Fail(to, Code::kStaleNumber, Encoded(next_floor));
-  } else if (AwaitsPredecessor(request)) {
-    lane_.server.Fail(to, Code::kOutOfOrder);
-  } else if (!HasRoomToRemember(retries, request, as_refusal ? operations.first(0) : operations)) {
-    const bool settles = request.in_doubt && HasRoomToRemember(retries, request, {});
-    settles ? LogRefusal(Waiting(to, request, operations.first(1))) : Refuse(to, Refusal::kRetries);
+    lane_.replies.Fail(write.to, Code::kStaleNumber, Encoded(next_floor));
+  } else if (AwaitsPredecessor(write)) {
+    lane_.replies.Fail(write.to, Code::kOutOfOrder);
+  } else if (!HasRoomToRemember(retries, write, as_refusal ? write.steps.first(0) : write.steps)) {
+    const bool settles = write.in_doubt && HasRoomToRemember(retries, write, {});
+    settles ? LogRefusal(write) : Refuse(write.to, Refusal::kRetries);
   } else {
     return false;
   }
@@ -269,168 +226,139 @@ bool Writes::RefuseIfOutOfPlace(Requester to, const wire::Write& request,
 
 // Nothing that waits may come between the last such check and Log(). An earlier one only saves
 // work.
-bool Writes::RefuseIfLate(Requester to, const wire::Write& request,
-                          std::span<const Operation> operations, const KeyUses::Place& place) {
+bool Writes::RefuseIfLate(const Attempt& write) {
   using enum KeyUses::Range::Verdict;
-  const KeyUses::Range::Verdict verdict = uses_.Judge(place);
+  const KeyUses::Range::Verdict verdict = uses_.Judge(write.place);
   if (verdict == kMayBeLogged) return false;
   late.Add();
   if (verdict == kOtherClock) {
-    lane_.server.Fail(to, Code::kRetry, "the write's deadline is not by its owner's clock");
+    lane_.replies.Fail(write.to, Code::kRetry, "the write's deadline is not by its owner's clock");
     return true;
   }
-  if (request.insists.value && !request.in_doubt) uses_.Reserve(place);
-  request.in_doubt ? LogRefusal(Waiting(to, request, operations.first(1)))
-                   : Refuse(to, Refusal::kOvertaken);
+  if (write.insists && !write.in_doubt) uses_.Reserve(write.place);
+  write.in_doubt ? LogRefusal(write) : Refuse(write.to, Refusal::kOvertaken);
   return true;
 }
 
-void Writes::Admit(Requester to, const wire::Write& request, std::span<const Operation> operations,
-                   KeyUses::Place place) {
-  const std::string_view key = operations.front().key;
-  const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
-  if (std::ranges::all_of(operations, wire::IsBlind) &&
-      std::ranges::none_of(operations, std::bind_front(&RangeTime::IsNeededFor, &time_)) &&
-      (group == groups_.end() || MayPass(group->second, request, operations))) {
-    if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfLate(to, request, operations, place))
-      return;
-    return Log(to, request, MutationsOf(operations), "", std::move(place));
+void Writes::Admit(Attempt& write) {
+  const auto is_plain = [this](const Operation& step) {
+    return wire::IsBlind(step) && !(wire::SetsDeadline(step) && time_.IsNeededFor(step));
+  };
+  if (write.long_write || !std::ranges::all_of(write.steps, is_plain)) return Queue(write);
+  if (!groups_.empty()) {
+    const auto group = groups_.find(GroupNameOf(write));
+    if (group != groups_.end() && !MayPass(*group->second, write)) return Queue(write);
   }
-  Queue(Waiting(to, request, operations, std::move(place)));
+  if (RefuseIfOutOfPlace(write) || RefuseIfLate(write)) return;
+  Log(write, MutationsOf(write), "");
 }
 
 // The writes behind the long one have yet to read, so they will see this one.
-bool Writes::MayPass(Group& group, const wire::Write& request,
-                     std::span<const Operation> operations) {
+bool Writes::MayPass(Group& group, const Attempt& write) {
   const auto is_read = [&](const Operation& step) {
     return group.values().Find(step.key) != nullptr;
   };
-  return group.long_write() != nullptr && !AwaitsPredecessor(request) &&
-         std::ranges::none_of(operations, is_read);
+  return group.long_write() != nullptr && !AwaitsPredecessor(write) &&
+         std::ranges::none_of(write.steps, is_read);
 }
 
-void Writes::Queue(Waiting write) {
-  if (!HasRoomToWait(write.to, write.request)) return;
-  write.queued = lane_.clocks.Now();
-  if (NeedsClocks(write)) time_.clocks().AskSince(write.queued);
-  const auto [group, is_new] = groups_.try_emplace(Hash(GroupOf(write.steps().front().key)));
-  if (is_new) BeginBatchSoon(group);
-  group->second.queue.Push(std::move(write));
+void Writes::Queue(Attempt& write) {
+  if (!HasRoomToWait(write)) return;
+  const auto [named, is_new] = groups_.try_emplace(GroupNameOf(write));
+  if (is_new) {
+    named->second = shared_.groups.Make(*this, named->first);
+    due_groups_.push_back(named->second.get());
+    turn_end_.Schedule();
+  }
+  Kept kept = Keep(write);
+  kept->queued = lane_.clocks.Now();
+  if (NeedsClocks(*kept)) time_.clocks().AskSince(kept->queued);
+  named->second->queue.Push(std::move(kept));
 }
 
-void Writes::TurnAway(const Waiting& write, Code code, Refusal why) {
-  if (code == Code::kBusy && !write.request.in_doubt) return Refuse(write.to, why);
+void Writes::TurnAway(const Attempt& write, Code code, Refusal why) {
+  if (code == Code::kBusy && !write.in_doubt) return Refuse(write.to, why);
   Fail(write, code, WordsOf(why));
 }
 
-void Writes::Fail(const Waiting& write, Code code, std::string_view detail) {
-  const bool settles = write.request.in_doubt && rpc::IsFinal(code);
-  settles ? LogRefusal(write) : lane_.server.Fail(write.to, code, detail);
+void Writes::Fail(const Attempt& write, Code code, std::string_view detail) {
+  const bool settles = write.in_doubt && rpc::IsFinal(code);
+  settles ? LogRefusal(write) : lane_.replies.Fail(write.to, code, detail);
 }
 
 // A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
 // erasure, and is logged like one.
-void Writes::LogRefusal(const Waiting& write) {
-  if (!HasRoomToWait(write.to, write.request)) return;
+void Writes::LogRefusal(const Attempt& write) {
+  if (!HasRoomToWait(write)) return;
+  Attempt refusal = write.Stub();
   const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
-  admission_.Wait(
-      {.party = PartyOf(write.request), .need = need, .decided = true},
-      [this, write = Waiting(write.to, write.request, write.steps().first(1))](Code code,
-                                                                               Refusal why) {
-        EndWait(write.request);
-        if (code != Code::kOk) return lane_.server.Fail(write.to, code, WordsOf(why));
-        if (AnswerIfLogged(write.to, write.request) ||
-            RefuseIfOutOfPlace(write.to, write.request, write.steps(), /*as_refusal=*/true))
-          return;
-        refusals_logged.Add();
-        Log(write.to, write.request, {}, wire::kRefusedOutcomes, /*place=*/nullptr);
-      });
+  admission_.Wait({.party = write.party, .need = need, .decided = true},
+                  [this, kept = Keep(refusal)](Code code, Refusal why) {
+                    EndWait(*kept);
+                    if (code != Code::kOk) return lane_.replies.Fail(kept->to, code, WordsOf(why));
+                    if (AnswerIfLogged(*kept) || RefuseIfOutOfPlace(*kept, /*as_refusal=*/true))
+                      return;
+                    refusals_logged.Add();
+                    Log(*kept, {}, wire::kRefusedOutcomes);
+                  });
 }
 
 // A pause may be found on another thread at any time, so the write's clock may have ended already.
-void Writes::CheckMayLand(const wire::Write& request, std::string_view key,
-                          const KeyUses::Place& place) const {
-  WEIR_CHECK(!request.withdrawn);
+void Writes::CheckMayLand(const Attempt& write, std::string_view key) const {
+  WEIR_CHECK(!write.withdrawn);
   WEIR_CHECK(log_.state().sealed == 0);
-  WEIR_CHECK(log_.range().bounds.Contains(key));
-  WEIR_CHECK((place != nullptr) == (request.lease_period != lease::kNoLeasePeriod));
-  WEIR_CHECK(uses_.Judge(place) != KeyUses::Range::Verdict::kOvertaken);
+  WEIR_CHECK(write.is_in_bounds || log_.range().bounds.Contains(key));
+  WEIR_CHECK((write.place != nullptr) == write.has_lease_period);
+  WEIR_CHECK(uses_.Judge(write.place) != KeyUses::Range::Verdict::kOvertaken);
 }
 
-void Writes::Log(Requester to, const wire::Write& request, std::span<const log::Mutation> mutations,
-                 std::string_view outcomes, KeyUses::Place place) {
-  if (!mutations.empty()) CheckMayLand(request, mutations.front().key, place);
-  log_.AppendWrite({request.client, request.number, request.floor_distance, outcomes,
+void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
+                 std::string_view outcomes, KeyStates::Reading* reading) {
+  if (!mutations.empty()) CheckMayLand(write, mutations.front().key);
+  log_.AppendWrite({write.client, write.number, write.floor_distance, outcomes,
                     static_cast<uint32_t>(mutations.size())},
                    mutations);
-  const bool is_long = mutations.size() > lane_.options.inline_step_count_max;
-  if (is_long) recent_keys_.AddAll(log_.appended());
+  keys_.OnLogged(mutations, write.first_key(), log_.appended(), reading);
   for (const log::Mutation& mutation : mutations) {
-    if (!is_long) recent_keys_.Add(mutation.key, log_.appended());
-    watches_.OnWrite(mutation.key);
-    counters_.OnWrite(mutation.key);
     if (mutation.deadline != 0) time_.OnDeadlineLogged(mutation.deadline);
   }
   // One that insists may have a reservation to end.
-  if (!mutations.empty() || request.insists.value)
-    uses_.OnLogged(std::move(place), log_.appended());
+  if (write.place != nullptr && (!mutations.empty() || write.insists))
+    uses_.OnLogged(std::move(write.place), log_.appended());
+  write.place = nullptr;
   if (outcomes.size() > Quota::kSmallSize) {
     lane_.on_large_outcomes(log_.range().id, log_.retries().bytes());
   }
   logged.Add();
-  admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
-  Acknowledge(to, outcomes);
+  admission_.OnLogged(write.party, Replicator::SizeOf(mutations, outcomes));
+  Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
 }
 
-// Keys are known here by their hashes, so all count as written. Open batches have read theirs, or
-// will read them, from before the clear.
-void Writes::LogClear(Waiting& write, const Effect& effect) {
-  const wire::Write& request = write.request;
-  CheckMayLand(request, effect.cleared->start, write.place);
+void Writes::LogClear(Attempt& write, const Effect& effect) {
+  CheckMayLand(write, effect.cleared->start);
   const std::string_view outcomes = effect.outcomes.view();
-  log_.Append(log::Kind::kClear,
-              log::Clear{{request.client, request.number, request.floor_distance, outcomes},
-                         *effect.cleared});
-  cleared_at_ = log_.appended();
-  recent_keys_.AddAll(cleared_at_);
-  watches_.ForgetAll(lane_.loop.Random());
-  counters_ = {};
-  for (Group* group : reading_groups_) {
-    if (group->long_write() != nullptr) {
-      // The worker may have its values.
-      if (HasKeyIn(group->values().entries(), *effect.cleared)) group->failure = Code::kRetry;
-      continue;
-    }
-    for (Values::Entry& entry : group->values().entries()) {
-      if (effect.cleared->Contains(entry.key())) entry.Set(std::nullopt);
-    }
-  }
-  uses_.OnLogged(std::move(write.place), cleared_at_);
+  log_.Append(
+      log::Kind::kClear,
+      log::Clear{{write.client, write.number, write.floor_distance, outcomes}, *effect.cleared});
+  keys_.OnCleared(*effect.cleared, log_.appended());
+  uses_.OnLogged(std::move(write.place), log_.appended());
   logged.Add();
   Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
-  CountUnforeseen(kClearSize + kClearSizePerKeyByte * request.operations.size() +
-                  kClearSizePerBatch * reading_groups_.size());
+  CountUnforeseen(kClearSize + kClearSizePerKeyByte * write.operations.size() +
+                  kClearSizePerBatch * keys_.reading_count());
 }
 
-void Writes::Acknowledge(Requester to, std::string_view outcomes) {
-  if (log_.commit() >= log_.appended()) return Answer(to, outcomes);
-  uncommitted_.Add(log_.appended(), {to, std::string(outcomes), lane_.loop.now()});
+void Writes::Acknowledge(Item to, std::string_view outcomes) {
+  if (log_.commit() >= log_.appended()) return lane_.replies.Succeed(to, outcomes);
+  uncommitted_.Add(log_.appended(), to, outcomes);
 }
 
-void Writes::Answer(Requester to, std::string_view outcomes) {
-  const Duration wait = lane_.loop.now() - to.arrived;
-  write_waits.Observe(wait);
-  ++lane_.totals.writes;
-  if (wait > wire::LaneTotals::kLateAfter) ++lane_.totals.late_writes;
-  lane_.server.Reply(to, wire::Write::Reply{outcomes});
-}
-
-void Writes::Refuse(Requester to, Refusal why) {
+void Writes::Refuse(Item to, Refusal why) {
   CountRefusal(why);
   ++lane_.totals.refused_writes;
-  lane_.server.Fail(to, Code::kBusy, WordsOf(why));
+  lane_.replies.Fail(to, Code::kBusy, WordsOf(why));
 }
 
 void Writes::CountResults() {
@@ -439,104 +367,113 @@ void Writes::CountResults() {
 }
 
 // The results that the write lets the range forget make room for its own.
-bool Writes::HasRoomForResult(const wire::Write& request, size_t size) const {
+bool Writes::HasRoomForResult(const Attempt& write, size_t size) const {
   if (size <= kPlainResultSize || lane_.results_memory.HasRoom(size)) return true;
   const log::RetryTable& retries = log_.retries();
-  return retries.BytesWithFloor(request.client, request.number - request.floor_distance) + size <=
-         retries.bytes();
+  return retries.BytesWithFloor(write.client, write.floor()) + size <= retries.bytes();
+}
+
+bool Writes::HasWaitedTooLong(const Attempt& write) const {
+  return lane_.loop.now() - lane_.replies.ArrivalOf(write.to) >= kQueuePatience;
+}
+
+// So that the writes that arrive together share a batch. One that ends at once is due again.
+void Writes::BeginDueBatches() {
+  // NOLINTNEXTLINE(modernize-loop-convert): it grows meanwhile.
+  for (size_t i = 0; i < due_groups_.size(); ++i) BeginBatch(*due_groups_[i]);
+  due_groups_.clear();
+}
+
+void Writes::BeginBatch(Group& batch) {
+  batch.Move(Stage::kDue, Stage::kAwaitsCommit);
+  const auto queue = batch.queue.items();
+  const size_t overdue_count =
+      std::ranges::find_if_not(queue, [&](const Kept& write) { return HasWaitedTooLong(*write); }) -
+      queue.begin();
+  if (overdue_count > 0) return RefuseBatch(batch, overdue_count);
+  FormBatch(batch);
+  const auto read = [this, &batch] {
+    batch.Move(Stage::kAwaitsCommit, Stage::kReading);
+    StartReads(batch);
+  };
+  if (MayReadAtOnce(batch)) return read();
+  log_.AfterCommit(lifetime_.Guard([this, &batch, read](bool committed) {
+    if (!committed) return RefuseBatch(batch, batch.queue.size());
+    // More have queued meanwhile. A new batch would not know of an uncommitted clear.
+    if (log_.commit() >= keys_.cleared_at() && batch.long_write() == nullptr) FormBatch(batch);
+    read();
+  }));
+}
+
+void Writes::RefuseBatch(Group& batch, size_t size) {
+  batch.batch_size = static_cast<uint32_t>(size);
+  batch.failure = Code::kBusy;
+  Resume(batch, Stage::kAwaitsCommit);
+}
+
+void Writes::FormBatch(Group& batch) {
+  WEIR_CHECK(batch.decided_count == 0 && batch.reads_started == 0 && batch.reads_pending == 0);
+  Values& values = batch.values();
+  if (batch.long_write() != nullptr) {
+    batch.batch_size = 1;
+    return batch.reading.Begin(keys_, values, /*lent=*/true);
+  }
+  values.Clear();
+  batch.batch_size = 0;
+  bool has_deadlines = time_.has_deadlines();
+  for (const Kept& write : batch.queue.items()) {
+    const bool is_full = values.entries().size() >= kBatchKeyCountWanted ||
+                         write->steps.size() > kBatchKeyCountWanted || write->long_write;
+    if (batch.batch_size > 0 && is_full) break;
+    has_deadlines = has_deadlines || write->sets_deadlines();
+    values.Want(write->steps, has_deadlines);
+    if (values.entries().size() >= kBatchKeyCountWanted) values.Sort();
+    ++batch.batch_size;
+  }
+  values.Sort();
+  batch.reading.Begin(keys_, values, /*lent=*/false);
 }
 
 bool Writes::MayReadAtOnce(Group& batch) {
   if (!log_.serving()) return false;  // The adopted log may have uncommitted writes to any key.
   if (batch.long_write() != nullptr) return batch.values().entries().empty();
+  const HashedKey first = batch.queue.front()->first_key();
   return std::ranges::all_of(batch.values().entries(), [&](const Values::Entry& entry) {
-    return entry.known() || !recent_keys_.MayContain(entry.key());
+    return entry.known() ||
+           !keys_.recent_keys().MayHaveChanged(first.HashOf(entry.key()), log_.commit());
   });
 }
 
-// So that the writes that arrive together share a batch.
-void Writes::BeginBatchSoon(Groups::iterator group) {
-  due_groups_.push_back(group);
-  if (due_groups_.size() > 1) return;
-  lane_.loop.Defer(lifetime_.Guard([this] {
-    for (const Groups::iterator due : std::exchange(due_groups_, {})) BeginBatch(due);
-  }));
-}
-
-void Writes::BeginBatch(Groups::iterator group) {
-  const auto queue = group->second.queue.items();
-  const size_t overdue_count =
-      std::ranges::find_if_not(queue,
-                               [&](const Waiting& write) { return HasWaitedTooLong(write); }) -
-      queue.begin();
-  if (overdue_count > 0) return RefuseBatch(group, overdue_count);
-  FormBatch(group->second);
-  if (MayReadAtOnce(group->second)) return StartReads(group);
-  log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
-    Group& batch = group->second;
-    if (committed) {
-      // More have queued meanwhile. A new batch would not know of an uncommitted clear.
-      if (log_.commit() >= cleared_at_) FormBatch(batch);
-      return StartReads(group);
-    }
-    RefuseBatch(group, batch.queue.size());
-  }));
-}
-
-void Writes::RefuseBatch(Groups::iterator group, size_t size) {
-  group->second.batch_size = size;
-  group->second.failure = Code::kBusy;
-  FinishBatch(group);
-}
-
-void Writes::FormBatch(Group& batch) {
-  batch.shared_values = {};
-  batch.batch_size = batch.reads_started = 0;
-  const absl::Cleanup list = [&] {
-    if (!batch.values().entries().empty()) reading_groups_.insert(&batch);
-  };
-  if (batch.long_write() != nullptr) return void(++batch.batch_size);
-  bool has_deadlines = time_.has_deadlines();
-  for (const Waiting& write : batch.queue.items()) {
-    const bool is_full = batch.values().entries().size() >= kBatchKeyCountWanted ||
-                         write.steps().size() > kBatchKeyCountWanted || write.long_write;
-    if (batch.batch_size > 0 && is_full) break;
-    has_deadlines = has_deadlines || std::ranges::any_of(write.steps(), wire::SetsDeadline);
-    batch.values().Want(write.steps(), has_deadlines);
-    if (batch.values().entries().size() >= kBatchKeyCountWanted) batch.values().Sort();
-    ++batch.batch_size;
-  }
-  batch.values().Sort();
-  for (Values::Entry& entry : batch.values().entries()) {
-    if (const auto* sum = counters_.Find(entry.key())) entry.Set(sum->value, sum->deadline);
-  }
-}
-
 // The reads need no confirmation, because their outcomes are answered only once they commit.
-void Writes::StartReads(Groups::iterator group) {
-  Group& batch = group->second;
+void Writes::StartReads(Group& batch) {
+  WEIR_CHECK(batch.stage == Stage::kReading);
   const std::span<Values::Entry> entries = batch.values().entries();
   // The extra one keeps the batch open, should a read fail at once.
   ++batch.reads_pending;
-  while (batch.failure == Code::kOk && batch.reads_started < entries.size() &&
-         batch.reads_pending <= kPendingReadCountMax) {
+  while (batch.failure == Code::kOk && !batch.reading.spoiled() &&
+         batch.reads_started < entries.size() && batch.reads_pending <= kPendingReadCountMax) {
     Values::Entry& entry = entries[batch.reads_started++];
     if (entry.known()) continue;
     ++batch.reads_pending;
-    const auto on_read = [this, group, &entry](const auto& result) {
-      if (result.code == Code::kDamaged && entry.only_erased()) return ReadPresence(group, entry);
-      OnRead(group, entry, result);
+    // It is small enough to need no allocation.
+    const auto on_read = [&batch, &entry](const auto& result) {
+      Writes& writes = batch.writes;
+      if (writes.aborted_) return;
+      const bool is_disputed = result.code == Code::kDamaged && entry.only_erased();
+      is_disputed ? writes.ReadPresence(batch, entry) : writes.OnRead(batch, entry, result);
     };
+    const uint64_t hash = batch.queue.front()->first_key().HashOf(entry.key());
     lookups_.Start(log_,
-                   {.key = entry.key(), .presence_only = !entry.needs_bytes(), .for_write = true},
-                   Reads<wire::Lookup>::Confirm::kNo, lifetime_.Guard(on_read));
+                   {.key = entry.key(),
+                    .presence_only = !entry.needs_bytes(),
+                    .slack = SlackOf(hash),
+                    .for_write = true},
+                   Reads<wire::Lookup>::Confirm::kNo, on_read);
   }
-  if (--batch.reads_pending == 0) FinishBatch(group);
+  if (--batch.reads_pending == 0) Resume(batch, Stage::kReading);
 }
 
-void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
-                    const Reads<wire::Lookup>::Result& result) {
-  Group& batch = group->second;
+void Writes::OnRead(Group& batch, Values::Entry& entry, const Reads<wire::Lookup>::Result& result) {
   if (batch.failure == Code::kOk) batch.failure = result.code;
   if (batch.failure == Code::kOk && !entry.known()) {
     const auto& [value, omitted_size, deadline, at] = result.reply;
@@ -551,19 +488,19 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
     batch.value_memory = {lane_.reads_memory, batch.value_memory.size() + size};
   }
   --batch.reads_pending;
-  StartReads(group);
+  StartReads(batch);
 }
 
 // Copies that dispute a value may yet agree that there is one. They tell no deadline, so the time
 // is logged first.
-void Writes::ReadPresence(Groups::iterator group, Values::Entry& entry) {
-  const auto on_found = [this, group, &entry](std::optional<bool> is_present) {
+void Writes::ReadPresence(Group& batch, Values::Entry& entry) {
+  const auto on_found = [this, &batch, &entry](std::optional<bool> is_present) {
     Reads<wire::Lookup>::Result result{.code = is_present.has_value() ? Code::kOk : Code::kDamaged};
     if (is_present.value_or(false)) result.reply.value = "";
-    OnRead(group, entry, result);
+    OnRead(batch, entry, result);
   };
-  const auto check = [this, group, &entry, on_found](bool committed) {
-    if (!committed) return OnRead(group, entry, {.code = Code::kRetry});
+  const auto check = [this, &batch, &entry, on_found](bool committed) {
+    if (!committed) return OnRead(batch, entry, {.code = Code::kRetry});
     presence_checks_.emplace_back(lane_, log_, entry.key(), lifetime_.Guard(on_found));
     lane_.loop.Defer(lifetime_.Guard(
         [this] { presence_checks_.remove_if(std::mem_fn(&AgreementCheck::ended)); }));
@@ -572,120 +509,129 @@ void Writes::ReadPresence(Groups::iterator group, Values::Entry& entry) {
   time_.ReachAndCommit(log_.state().deadline_max, lifetime_.Guard(check));
 }
 
-void Writes::FinishBatch(Groups::iterator group) {
-  Group& batch = group->second;
+void Writes::Resume(Group& batch, Stage from) {
+  batch.Move(from, Stage::kDeciding);
+  if (batch.reading.spoiled() && batch.failure == Code::kOk) batch.failure = Code::kRetry;
   for (; batch.decided_count < batch.batch_size; ++batch.decided_count) {
-    const Waiting& write = batch.queue.items()[batch.decided_count];
-    if (!AnswerIfLogged(write.to, write.request)) {
-      if (batch.failure == Code::kTooLarge) {
-        Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
-      } else if (batch.failure != Code::kOk) {
-        TurnAway(write, batch.failure, batch.why);
-      } else if (!RefuseIfOutOfPlace(write.to, write.request, write.steps()) &&
-                 !RefuseIfLate(write.to, write.request, write.steps(), write.place) &&
-                 !Decide(group)) {
-        return;
-      }
+    const Attempt& write = batch.undecided();
+    if (AnswerIfLogged(write)) {
+      // Another attempt has been decided.
+    } else if (batch.failure == Code::kTooLarge) {
+      Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
+    } else if (batch.failure != Code::kOk) {
+      TurnAway(write, batch.failure, batch.why);
+    } else if (!RefuseIfOutOfPlace(write) && !RefuseIfLate(write)) {
+      batch.Move(Stage::kDeciding, Decide(batch));
+      if (batch.stage != Stage::kDeciding) return;
     }
-    EndWait(write.request);
+    EndWait(write);
   }
-  reading_groups_.erase(&batch);
+  EndBatch(batch);
+}
+
+void Writes::EndBatch(Group& batch) {
+  batch.reading.End();
   if (batch.long_write() != nullptr) {
     // Even freeing it takes long.
-    lane_.options.worker->Submit([unused = batch.queue.Pop().long_write] {});
+    lane_.options.worker->Submit([unused = batch.queue.Pop()->long_write] {});
     --batch.batch_size;
   }
-  if (batch.queue.size() == batch.batch_size) return void(groups_.erase(group));
-  batch.shared_values = {};
+  if (batch.queue.size() == batch.batch_size) return void(groups_.erase(uint64_t{batch.name}));
+  batch.shared_values.Clear();
   for (; batch.batch_size > 0; --batch.batch_size) batch.queue.Pop();
-  batch.decided_count = 0;
+  batch.decided_count = batch.reads_started = 0;
   batch.value_memory = {};
   batch.failure = Code::kOk;
   batch.why = Refusal::kUnread;
-  BeginBatchSoon(group);
+  batch.Move(Stage::kDeciding, Stage::kDue);
+  due_groups_.push_back(&batch);
+  turn_end_.Schedule();
 }
 
-bool Writes::Decide(Groups::iterator group) {
-  Group& batch = group->second;
-  Waiting& write = batch.queue.items()[batch.decided_count];
-  LongWrite* const long_write = write.long_write.get();
-  const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
+Writes::Stage Writes::Decide(Group& batch) {
+  KeptAttempt& write = batch.undecided();
+  const auto turn_away = [&](Refusal why) {
+    TurnAway(write, Code::kBusy, why);
+    return Stage::kDeciding;
+  };
   const UnixMs logged_time = log_.state().time;
   const std::optional<TimeSpan> clocks =
       NeedsClocks(write) ? time_.clocks().Since(write.queued) : TimeSpan{logged_time, logged_time};
   if (!clocks) {
-    time_.clocks().Await(write.queued, lifetime_.Guard([this, group](std::optional<TimeSpan> span) {
-      if (!span) group->second.failure = Code::kRetry;
-      FinishBatch(group);
-    }));
-    return false;
+    time_.clocks().Await(write.queued,
+                         lifetime_.Guard([this, &batch](std::optional<TimeSpan> span) {
+                           if (!span) batch.failure = Code::kRetry;
+                           Resume(batch, Stage::kAwaitsClocks);
+                         }));
+    return Stage::kAwaitsClocks;
   }
-  if (NamesDeadlineBetween(write.steps(), clocks->latest, logged_time)) {
-    TurnAway(write, Code::kBusy, Refusal::kClocks);
-    return true;
-  }
+  if (NamesDeadlineBetween(write.steps, clocks->latest, logged_time))
+    return turn_away(Refusal::kClocks);
   const TimeSpan now = time_.At(*clocks);
+  LongWrite* const delegated =
+      write.long_write && !write.long_write->uses_watches ? write.long_write.get() : nullptr;
   // While the worker had it, a reader may have seen one of its keys expire.
-  if (is_delegated && long_write->effect && !long_write->effect->HoldsAt(logged_time, now))
-    long_write->effect.reset();
-  if (is_delegated && !long_write->effect) {
+  if (delegated != nullptr &&
+      !(delegated->effect && delegated->effect->HoldsAt(logged_time, now))) {
     LongWrite::Evaluate(lane_, write.long_write, now,
-                        lifetime_.Guard([this, group] { FinishBatch(group); }));
-    return false;
+                        lifetime_.Guard([this, &batch] { Resume(batch, Stage::kAwaitsWorker); }));
+    return Stage::kAwaitsWorker;
   }
-  const bool puts = long_write != nullptr ? long_write->puts : wire::HasPut(write.steps());
-  const bool is_paced = puts && MayLogUnforeseen(write.steps());
-  const bool clears = write.steps().front().kind == Operation::Kind::kEraseRange;
-  if ((is_paced || clears) && unforeseen_size_ >= kUnforeseenSizeMax) {
-    if (!HasWaitedTooLong(write) && (!clears || paced_groups_.size() < kWaitingClearCountMax)) {
-      paced_groups_.Push(group);
-      return false;
-    }
-    TurnAway(write, Code::kBusy, Refusal::kBacklog);
-    return true;
+  const bool clears = write.steps.front().kind == Operation::Kind::kEraseRange;
+  if (unforeseen_size_ >= kUnforeseenSizeMax && (clears || MayLogUnforeseen(write))) {
+    if (HasWaitedTooLong(write) || (clears && paced_groups_.size() >= kWaitingClearCountMax))
+      return turn_away(Refusal::kBacklog);
+    paced_groups_.Push(&batch);
+    return Stage::kAwaitsPace;
   }
-  if (clears && !clear_limit_.Admits(log_)) {
-    TurnAway(write, Code::kBusy, Refusal::kClears);
-    return true;
-  }
-  const Effect own_effect = clears ? EvaluateClear(write.steps().front(), log_.range().bounds)
-                            : is_delegated ? Effect{}
-                                           : Evaluate(write.steps(), batch.values(), watches_, now);
-  const Effect& effect = is_delegated ? *long_write->effect : own_effect;
-  if (effect.lengthens_life) {
-    TurnAway(write, Code::kBusy, Refusal::kLife);
-    return true;
-  }
-  if (!time_.Reach(effect.passed, now)) {
-    time_.Pause(lifetime_.Guard([this, group](bool /*goes_on*/) { FinishBatch(group); }));
-    return false;
-  }
-  if (!HasRoomForResult(write.request, effect.outcomes.size())) {
-    TurnAway(write, Code::kBusy, Refusal::kRetries);
-    return true;
-  }
-  const size_t size = Replicator::SizeOf(effect.mutations, effect.outcomes.view());
-  auto applicant = admission_.ApplicantOf(PartyOf(write.request), size, puts);
-  applicant.decided = true;
-  if (!admission_.Passes(applicant)) {
-    admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, Refusal why) {
-      if (code != Code::kOk) group->second.failure = code;
-      group->second.why = why;
-      FinishBatch(group);
-    }));
-    return false;
-  }
-  effect.cleared ? LogClear(write, effect)
-                 : Log(write.to, write.request, effect.mutations, effect.outcomes.view(),
-                       std::move(write.place));
-  CountResults();
-  if (long_write == nullptr) Remember(effect, write.steps(), batch.values());
-  if (is_paced) CountUnforeseen(size - std::min(size, CostOf(write.request)));
-  return true;
+  if (clears && !clear_limit_.Admits(log_)) return turn_away(Refusal::kClears);
+  if (clears) return LogIfRoom(batch, EvaluateClear(write.steps.front(), log_.range().bounds), now);
+  if (delegated != nullptr) return LogIfRoom(batch, *delegated->effect, now);
+  Effect effect =
+      Evaluate(write.steps, batch.values(), keys_.watches(), now, std::move(shared_.outcomes));
+  const Stage next = LogIfRoom(batch, effect, now);
+  if (effect.outcomes.capacity() <= Quota::kSmallSize)
+    shared_.outcomes = std::move(effect.outcomes);
+  return next;
 }
 
-bool Writes::HasWaitedTooLong(const Waiting& write) const {
-  return lane_.loop.now() - write.to.arrived >= kQueuePatience;
+Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now) {
+  Attempt& write = batch.undecided();
+  if (effect.lengthens_life) {
+    TurnAway(write, Code::kBusy, Refusal::kLife);
+    return Stage::kDeciding;
+  }
+  if (!time_.Reach(effect.passed, now)) {
+    time_.Pause(
+        lifetime_.Guard([this, &batch](bool /*goes_on*/) { Resume(batch, Stage::kAwaitsTime); }));
+    return Stage::kAwaitsTime;
+  }
+  if (!HasRoomForResult(write, effect.outcomes.size())) {
+    TurnAway(write, Code::kBusy, Refusal::kRetries);
+    return Stage::kDeciding;
+  }
+  const size_t size = Replicator::SizeOf(effect.mutations, effect.outcomes.view());
+  auto applicant = admission_.ApplicantOf(write.party, size, write.puts());
+  applicant.decided = true;
+  if (!admission_.Passes(applicant)) {
+    admission_.Wait(applicant, lifetime_.Guard([this, &batch](Code code, Refusal why) {
+      if (code != Code::kOk) batch.failure = code;
+      batch.why = why;
+      Resume(batch, Stage::kAwaitsRoom);
+    }));
+    return Stage::kAwaitsRoom;
+  }
+  if (effect.cleared) {
+    LogClear(write, effect);
+  } else if (write.long_write) {
+    Log(write, effect.mutations, effect.outcomes.view());
+  } else {
+    Log(write, effect.mutations, effect.outcomes.view(), &batch.reading);
+    keys_.KeepSums(write.steps, batch.reading);
+  }
+  CountResults();
+  if (MayLogUnforeseen(write)) CountUnforeseen(size - std::min(size, CostOf(write)));
+  return Stage::kDeciding;
 }
 
 void Writes::CountUnforeseen(size_t size) {
@@ -694,29 +640,16 @@ void Writes::CountUnforeseen(size_t size) {
   log_.AfterCommit(lifetime_.Guard([this](bool committed) {
     unforeseen_size_ = 0;
     // The groups take turns. One whose turn has not come keeps its place, until its time is up.
-    while (!paced_groups_.empty() &&
-           (unforeseen_size_ < kUnforeseenSizeMax ||
-            HasWaitedTooLong(paced_groups_.front()->second.undecided()))) {
-      const Groups::iterator group = paced_groups_.Pop();
+    while (!paced_groups_.empty() && (unforeseen_size_ < kUnforeseenSizeMax ||
+                                      HasWaitedTooLong(paced_groups_.front()->undecided()))) {
+      Group& batch = *paced_groups_.Pop();
       if (!committed) {
-        group->second.failure = Code::kBusy;
-        group->second.why = Refusal::kBacklog;
+        batch.failure = Code::kBusy;
+        batch.why = Refusal::kBacklog;
       }
-      FinishBatch(group);
+      Resume(batch, Stage::kAwaitsPace);
     }
   }));
-}
-
-void Writes::Remember(const Effect& effect, std::span<const Operation> operations, Values& values) {
-  for (const log::Mutation& mutation : effect.mutations) {
-    if (Values::Entry* known = values.Find(mutation.key))
-      known->Set(mutation.value, mutation.deadline);
-  }
-  for (const Operation& step : operations) {
-    if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;
-    if (const auto value = values.Find(step.key)->Get())
-      counters_.Add(step.key, value->bytes, value->deadline);
-  }
 }
 
 }  // namespace weir::owner

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <span>
+
+#include "common/base/kept_bytes.h"
+#include "compute/owner/expiry/node_clock.h"
+#include "compute/owner/key_uses.h"
+#include "compute/owner/writes/long_write.h"
+
+namespace weir::owner {
+
+// One attempt at a write, decoded and valid. It points into the call that it came in, or into its
+// long write. The fields that it shares with wire::Write are explained there.
+struct AttemptFields {
+  HashedKey first_key() const { return {steps.front().key, hash}; }
+  uint64_t floor() const { return number - floor_distance; }
+
+  Item to;
+  uint64_t client = 0;
+  uint64_t number = 0;
+  uint64_t floor_distance = 0;
+  uint64_t after_distance = 0;
+  uint64_t party = 0;  // Among those of all clients.
+  std::string_view operations;
+  std::span<const Operation> steps;
+  uint64_t hash = 0;  // Of its first key.
+  bool in_doubt = false;
+  bool withdrawn = false;
+  bool insists = false;
+  bool has_lease_period = false;
+  // Its key was found inside the range's bounds, and it has not waited since.
+  bool is_in_bounds = false;
+};
+
+// With what it owns.
+struct Attempt : AttemptFields {
+  static Attempt Of(Item to, const wire::Write& request, std::span<const Operation> steps,
+                    uint64_t hash) {
+    return {{.to = to,
+             .client = request.client,
+             .number = request.number,
+             .floor_distance = request.floor_distance,
+             .after_distance = request.after_distance,
+             .party = request.client + request.party,
+             .operations = request.operations,
+             .steps = steps,
+             .hash = hash,
+             .in_doubt = request.in_doubt,
+             .withdrawn = request.withdrawn,
+             .insists = request.insists.value,
+             .has_lease_period = request.lease_period != lease::kNoLeasePeriod}};
+  }
+  // As much as its refusal needs.
+  Attempt Stub() const {
+    Attempt stub{static_cast<const AttemptFields&>(*this)};
+    stub.steps = steps.first(1);
+    return stub;
+  }
+
+  bool puts() const { return long_write ? long_write->puts : wire::HasPut(steps); }
+  bool writes() const {
+    return long_write ? long_write->writes : std::ranges::any_of(steps, wire::Writes);
+  }
+  bool sets_deadlines() const {
+    return long_write ? long_write->sets_deadlines : std::ranges::any_of(steps, wire::SetsDeadline);
+  }
+
+  std::shared_ptr<LongWrite> long_write;
+  KeyUses::Place place;
+};
+
+// An attempt that outlives the call that it came in.
+class KeptAttempt : public Attempt {
+ public:
+  explicit KeptAttempt(Attempt&& attempt) : Attempt(std::move(attempt)) {
+    is_in_bounds = false;
+    if (long_write) return;
+    const std::string_view old = std::exchange(operations, bytes_.Copy(operations));
+    steps_.assign(steps.begin(), steps.end());
+    steps = {steps_.data(), steps_.size()};
+    for (Operation& step : steps_) {
+      for (std::string_view* field : {&step.key, &step.value, &step.expected}) {
+        *field = operations.substr(field->empty() ? 0 : field->data() - old.data(), field->size());
+      }
+    }
+  }
+  KeptAttempt(const KeptAttempt&) = delete;
+  KeptAttempt& operator=(const KeptAttempt&) = delete;
+
+  Moment queued;  // In its group.
+
+ private:
+  absl::InlinedVector<Operation, 1> steps_;
+  KeptBytes<96> bytes_;
+};
+
+}  // namespace weir::owner

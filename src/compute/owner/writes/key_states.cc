@@ -1,0 +1,90 @@
+#include "compute/owner/writes/key_states.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "protocol/wire/operations.h"
+
+namespace weir::owner {
+namespace {
+
+bool HasKeyIn(std::span<const Values::Entry> sorted, const Bounds& keys) {
+  const auto first =
+      std::ranges::lower_bound(sorted, std::string_view(keys.start), {}, &Values::Entry::key);
+  return first != sorted.end() && keys.Contains(first->key());
+}
+
+}  // namespace
+
+void KeyStates::Reading::Begin(KeyStates& states, Values& values, bool lent) {
+  End();
+  spoiled_ = false;
+  if (values.entries().empty()) return;
+  states_ = &states;
+  values_ = &values;
+  lent_ = lent;
+  place_ = static_cast<uint32_t>(states.readings_.size());
+  states.readings_.push_back(this);
+  if (lent) return;
+  for (Values::Entry& entry : values.entries()) {
+    if (const auto* sum = states.counters_.Find(entry.key())) entry.Set(sum->value, sum->deadline);
+  }
+}
+
+void KeyStates::Reading::End() {
+  if (states_ == nullptr) return;
+  std::vector<Reading*>& readings = std::exchange(states_, nullptr)->readings_;
+  WEIR_CHECK(readings[place_] == this);
+  readings[place_] = readings.back();
+  readings[place_]->place_ = place_;
+  readings.pop_back();
+}
+
+KeyStates::KeyStates(Lane& lane, RangeId range, Position start)
+    : lane_(lane),
+      recent_keys_(lane.key_slots),
+      watches_(lane.watches, lane.loop.Random(), range, start) {}
+
+void KeyStates::OnLogged(std::span<const log::Mutation> mutations, const HashedKey& first,
+                         Position mark, Reading* own) {
+  const bool is_long = mutations.size() > lane_.options.inline_step_count_max;
+  if (is_long) recent_keys_.AddAll(mark);
+  Values* const values = own != nullptr && own->states_ == this ? own->values_ : nullptr;
+  WEIR_CHECK(values == nullptr || !own->lent_);
+  for (const log::Mutation& mutation : mutations) {
+    if (!is_long) recent_keys_.Add(first.HashOf(mutation.key), mark);
+    watches_.OnWrite(mutation.key);
+    counters_.OnWrite(mutation.key);
+    if (Values::Entry* known = values != nullptr ? values->Find(mutation.key) : nullptr)
+      known->Set(mutation.value, mutation.deadline);
+  }
+}
+
+// Keys are known here by their hashes, so all count as written. The readings have their values, or
+// will get them, from before the clear.
+void KeyStates::OnCleared(const Bounds& keys, Position mark) {
+  cleared_at_ = mark;
+  recent_keys_.AddAll(mark);
+  watches_.ForgetAll(lane_.loop.Random());
+  counters_ = {};
+  for (Reading* reading : readings_) {
+    if (reading->lent_) {
+      reading->spoiled_ = reading->spoiled_ || HasKeyIn(reading->values_->entries(), keys);
+      continue;
+    }
+    for (Values::Entry& entry : reading->values_->entries()) {
+      if (keys.Contains(entry.key())) entry.Set(std::nullopt);
+    }
+  }
+}
+
+void KeyStates::KeepSums(std::span<const Operation> steps, const Reading& own) {
+  for (const Operation& step : steps) {
+    if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;
+    WEIR_CHECK(own.states_ == this && !own.lent_);
+    if (const auto value = own.values_->Find(step.key)->Get())
+      counters_.Add(step.key, value->bytes, value->deadline);
+  }
+}
+
+}  // namespace weir::owner

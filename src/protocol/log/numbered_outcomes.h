@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace weir::log {
+
+// The outcomes of one client's writes, by their numbers.
+//
+// Numbers come nearly in order and leave from the bottom, so they lie in a sorted array. That is
+// cut into pieces, since writes that must read are logged late, by any distance.
+class NumberedOutcomes {
+ public:
+  // Valid until the next change.
+  std::optional<std::string_view> Find(uint64_t number) const;
+  // False if the number is there already. It then keeps its outcomes.
+  bool Add(uint64_t number, std::string_view outcomes);
+  void DropBelow(uint64_t floor);
+
+  // Calls `visit(number, outcomes)` in order, until that returns false.
+  template <class Visit>
+  void ForEach(Visit visit) const {
+    size_t dropped_count = dropped_count_;
+    for (const Piece& piece : pieces_) {
+      for (size_t i = dropped_count; i < piece.size(); ++i) {
+        if (!visit(piece[i].number, OutcomesOf(piece[i]))) return;
+      }
+      dropped_count = 0;
+    }
+  }
+
+  size_t count() const { return count_; }
+  size_t outcomes_size() const { return outcomes_size_; }  // Of all together.
+
+ private:
+  static constexpr size_t kPieceSizeMax = 128;
+
+  struct Entry {
+    bool is_long() const { return size > bytes.size(); }
+
+    uint64_t number = 0;
+    uint8_t size = 0;
+    std::array<char, 7> bytes = {};  // Longer outcomes are in `long_`.
+  };
+  using Piece = std::vector<Entry>;
+
+  std::string_view OutcomesOf(const Entry& entry) const {
+    if (entry.is_long()) return long_.find(entry.number)->second;
+    return {entry.bytes.data(), entry.size};
+  }
+  // The piece in which the number belongs, and its place there. Requires that there is an entry.
+  std::pair<size_t, size_t> PlaceOf(uint64_t number) const;
+  void Compact();
+
+  // None is without an entry, except the only one.
+  absl::InlinedVector<Piece, 1> pieces_;
+  size_t dropped_count_ = 0;  // At the start of the first piece.
+  size_t count_ = 0;
+  size_t outcomes_size_ = 0;
+  absl::btree_map<uint64_t, std::string> long_;
+};
+
+}  // namespace weir::log
