@@ -10,6 +10,7 @@
 #include "commands/local/machine.h"
 #include "common/base/check.h"
 #include "common/base/units.h"
+#include "compute/node/compute_budgets.h"
 #include "compute/node/compute_node.h"
 #include "memory/node/memory_node.h"
 #include "node/background_log.h"
@@ -36,20 +37,17 @@ void AddUsersFlag(CLI::App& command, control::AccessFiles& files) {
 }
 
 // Those that a proxy has too.
-void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane,
-                     uint32_t default_lanes_max = control::kLaneCountMax) {
-  node.lanes =
-      std::clamp<uint64_t>(local::ThisMachine().core_count / cores_per_lane, 1, default_lanes_max);
+void AddProcessFlags(CLI::App& command, node::NodeOptions& node) {
+  constexpr uint32_t kCoresPerLane = 4;
+  node.lanes = std::clamp<uint64_t>(local::ThisMachine().core_count / kCoresPerLane, 1,
+                                    control::kLaneCountMax);
   command.allow_config_extras(CLI::config_extras_mode::error);
   AddAddressFlag(command, "--metrics", node.metrics,
                  "Where to serve /metrics, /healthz and /readyz");
   command
-      .add_option(
-          "--lanes", node.lanes,
-          fmt::format("Event loops that serve requests; unless given, one for {} CPUs, up to {}",
-                      cores_per_lane, default_lanes_max))
-      ->check(CLI::Range(1U, control::kLaneCountMax))
-      ->capture_default_str();
+      .add_option("--lanes", node.lanes,
+                  "Event loops that serve requests (default: to suit the CPUs)")
+      ->check(CLI::Range(1U, control::kLaneCountMax));
   node.machine_memory = local::ThisMachine().memory_size;
   AddSizeFlag(command, "--memory-budget", node.memory_budget,
               "Keep the whole process within this (default: to suit the lanes and any pool)");
@@ -59,8 +57,7 @@ void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_
       ->group("Security");
 }
 
-void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane,
-                    uint32_t default_lanes_max = control::kLaneCountMax) {
+void AddCommonFlags(CLI::App& command, node::NodeOptions& node) {
   command.add_option("--name", node.name, "The node's name, unique in the cluster")
       ->type_name("NAME")
       ->required();
@@ -69,7 +66,7 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
                   "How long to wait for etcd when starting");
   AddAddressFlag(command, "--listen", node.listen, "Where to serve other nodes and the C++ client");
   AddAddressFlag(command, "--advertise", node.advertise, "Where others connect, if not --listen");
-  AddProcessFlags(command, node, cores_per_lane, default_lanes_max);
+  AddProcessFlags(command, node);
   command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")
       ->type_name("NAME");
   AddAckFlag(command, [&node](bool disk) { node.ack_disk = disk; });
@@ -114,16 +111,14 @@ void AddCompute(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("compute", "Run a compute node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
   node::ComputeOptions& options = flags->options;
-  // A second lane costs a wide cluster more than it gives: journal/cost-of-a-lane.md.
-  constexpr uint32_t kCoresPerLane = 8;
-  AddCommonFlags(command, options.node, kCoresPerLane, /*default_lanes_max=*/2);
+  AddCommonFlags(command, options.node);
   AddCredentialFlags(command, flags->files);
   AddUsersFlag(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   command
       .add_option("--resp-lanes", options.resp_lanes,
                   "Further event loops, which alone serve Redis clients; unless this or --lanes is "
-                  "given, 2 from 8 CPUs on")
+                  "given, as many as lanes from 8 CPUs on")
       ->check(CLI::Range(0U, control::kLaneCountMax));
   command.add_flag("--allow-flush", options.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete all keys");
@@ -139,9 +134,11 @@ void AddCompute(CLI::App& app) {
   command.add_flag("--fixed-replicas", options.fixed_replicas,
                    "Move replicas only for repairs, drains and zones, not to balance");
   OnRun(command, [flags, &command] {
-    if (command.count("--lanes") + command.count("--resp-lanes") == 0 &&
-        local::ThisMachine().core_count >= kCoresPerLane) {
-      flags->options.resp_lanes = 2;
+    if (node::ComputeOptions& given = flags->options; command.count("--lanes") == 0) {
+      const node::LaneCounts usual =
+          node::UsualLaneCounts(local::ThisMachine().core_count, given.node);
+      given.node.lanes = usual.owning;
+      if (command.count("--resp-lanes") == 0) given.resp_lanes = usual.resp;
     }
     return RunUntilSignal(*flags, node::StartComputeNode);
   });
@@ -168,7 +165,7 @@ void AddProxy(CLI::App& app) {
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   command.add_flag("--allow-flush", options.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete all keys");
-  AddProcessFlags(command, options.node, /*cores_per_lane=*/4);
+  AddProcessFlags(command, options.node);
   AddClientCredentialFlags(command, flags->files);
   command.add_option("--user", flags->files.user, "Act as this user, whose password that is")
       ->type_name("NAME")
@@ -194,7 +191,7 @@ void AddMemory(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("memory", "Run a memory node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::MemoryOptions>>();
   node::MemoryOptions& options = flags->options;
-  AddCommonFlags(command, options.node, /*cores_per_lane=*/4);
+  AddCommonFlags(command, options.node);
   AddCredentialFlags(command, flags->files);
   command.add_option("--data-dir", options.data_dir, "The folder for all that the node keeps")
       ->type_name("DIR")

@@ -1,5 +1,7 @@
 #include "compute/node/compute_budgets.h"
 
+#include <algorithm>
+
 #include "common/base/check.h"
 #include "node/budgets.h"
 
@@ -26,6 +28,15 @@ absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options) {
                                   .waiting_writes = part,
                                   .parked_calls = part,
                                   .results = part}};
+}
+
+LaneCounts UsualLaneCounts(uint64_t core_count, const NodeOptions& options) {
+  const uint64_t memory =
+      options.memory_budget != 0 ? options.memory_budget : options.machine_memory / 4 * 3;
+  const uint64_t wanted = core_count < 4 ? 1 : std::clamp<uint64_t>(core_count / 4, 2, 4);
+  const auto count =
+      static_cast<uint32_t>(std::clamp<uint64_t>(memory / kComputeLaneMemoryMin, 1, wanted));
+  return {.owning = count, .resp = core_count >= 8 ? count : 0};
 }
 
 }  // namespace weir::node

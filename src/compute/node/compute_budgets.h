@@ -17,4 +17,12 @@ struct ComputeBudgets {
 
 absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options);
 
+struct LaneCounts {
+  uint32_t owning = 1;
+  uint32_t resp = 0;
+};
+
+// The defaults for such a machine, as far as the options' memory allows: journal/lanes-in-phase.md.
+LaneCounts UsualLaneCounts(uint64_t core_count, const NodeOptions& options);
+
 }  // namespace weir::node

@@ -20,5 +20,18 @@ TEST(ComputeBudgets, AComputeNodesBudgetFollowsItsLanesAndItsMachine) {
   EXPECT_GT(least.resp.connections / 8 * 7, kAnswerSizeMax);
 }
 
+TEST(ComputeBudgets, TheUsualLanesFitAnyBudgetThatOneLaneFits) {
+  for (const uint64_t core_count : {1, 2, 4, 8, 64}) {
+    for (uint64_t budget = 512 * kMiB; budget < 8 * kGiB; budget += 100 * kMiB) {
+      NodeOptions options{.memory_budget = budget};
+      const LaneCounts counts = UsualLaneCounts(core_count, options);
+      EXPECT_LE(counts.owning + counts.resp, core_count);
+      options.lanes = std::max(counts.owning, counts.resp);
+      EXPECT_TRUE(PlanComputeBudgets(options).ok()) << core_count << " cores, " << budget;
+    }
+  }
+  EXPECT_GT(UsualLaneCounts(4, {}).owning, 1);
+}
+
 }  // namespace
 }  // namespace weir::node
