@@ -137,12 +137,9 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
 }
 
 bool Server::Session::Sheds(QueueClock::Stamp made, Overload::Kind kind) {
-  constexpr Duration kShortSpacing = 2ms;
   const Instant now = server.loop_->now();
-  // The input of a long period takes several turns, also where the loop keeps up.
-  const Duration excused = 2 * std::max<Duration>(server.loop_->spacing() - kShortSpacing, 0ns);
-  const Duration behind_for = std::max<Duration>(server.loop_->behind_for() - excused, 0ns);
-  const Duration wait = clock.WaitOf(now, made, channel->stream().input_age(), behind_for);
+  const Duration wait =
+      clock.WaitOf(now, made, channel->stream().input_age(), server.loop_->behind_for());
   return overload.Refuses(now, wait, kind);
 }
 

@@ -61,14 +61,17 @@ void Crew::Receive(size_t seat, bool rung) {
     }
   };
   for (size_t step = 0; step < seats_.size(); ++step) read(seats_[(seat + step) % seats_.size()]);
-  // A lane that will turn again at once loses nothing by going ahead with what it has.
-  if (lane.has_own_backlog() || (lane.spacing() == 0ns && !lane.inbox_.empty())) return;
+  // The events wake it again at once, and whoever has their loop may be waiting for this very core.
+  if (rung && seats_[seat].taken && lane.spacing() == 0ns && lane.inbox_.empty()) {
+    std::this_thread::yield();
+  }
+}
+
+// It keeps its core, since yielding could lose that for a whole slice.
+void Crew::AwaitReaders() const {
+  const auto is_read = [](const Seat& one) { return one.being_read.load(); };
   const Instant limit = Now() + kReadPatience;
-  while (std::ranges::any_of(seats_, [](const Seat& one) { return one.taken.load(); })) {
-    if (Now() < limit) continue;
-    // The reader may be waiting for this very core. To yield sooner would lose it to any thread.
-    if (lane.inbox_.empty()) std::this_thread::yield();
-    return;
+  while (std::ranges::any_of(seats_, is_read) && Now() < limit) {
   }
 }
 
@@ -103,11 +106,15 @@ void Crew::Turn(Seat& seat, EpollLoop& lane, Polls polls) {
     // Or the other lanes would not sleep until it is done.
     seat.deadline = Instant::max();
     seat.holds_output = false;
-    if (polls == Polls::kYes) seat.polled_at = Now();
+    if (polls == Polls::kYes) {
+      seat.being_read = true;
+      seat.polled_at = Now();
+    }
     if (const uint64_t count = release_count_; seat.release_count.exchange(count) != count) {
       loop.RenewSends();
     }
     seat.deadline = loop.TurnFor(lane, std::exchange(polls, Polls::kNo) == Polls::kYes);
+    seat.being_read = false;
     seat.holds_output = !loop.held_.empty();
     if (loop.has_many_peers() && !has_many_peers_) has_many_peers_ = true;
     seat.taken = false;

@@ -39,6 +39,8 @@ class Crew {
   void BeginTurn(size_t seat);
   // Brings all lanes their input. `rung` says that this seat's network loop has events.
   void Receive(size_t seat, bool rung);
+  // Waits briefly for what other lanes are still reading.
+  void AwaitReaders() const;
   void EndTurn(size_t seat);
   // The last to leave sends what is left, and closes the connections.
   void Leave(size_t seat);
@@ -55,6 +57,7 @@ class Crew {
     // Written by whichever lane has taken the network loop.
     alignas(64) std::unique_ptr<EpollLoop> network_loop;
     std::atomic<bool> taken = false;
+    std::atomic<bool> being_read = false;
     std::atomic<Instant> polled_at = Instant();
     std::atomic<Instant> deadline = Instant();
     std::atomic<bool> holds_output = false;

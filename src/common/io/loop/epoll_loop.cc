@@ -281,6 +281,7 @@ Instant EpollLoop::Work(std::span<const epoll_event> ready) {
   fell_short_ = false;
   if (ready.size() == kEventCountMax) NoteInputLeft();
   HandleInput(ready);
+  if (crew_ && has_many_peers() && spacing() > 0ns && !has_own_backlog()) HandleLateInput();
   FinishTurn();
   const Instant sends_start = Now();
   FlushAll();
@@ -350,6 +351,16 @@ void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
   if (has_crowd) ServeCrowd(std::max(end, Now() + left / 2));
   // For what the loop sends to itself.
   set_share_end(ShareOf(Now() + input_time / 2, 1));
+}
+
+void EpollLoop::HandleLateInput() {
+  crew_->AwaitReaders();
+  const Duration input_time = std::max(spacing(), kInputTimeMin) / 2;
+  inbox_.Run();
+  ListVisits({});
+  Visit(answer_visits_, Now() + input_time);
+  Visit(other_visits_, Now() + input_time);
+  set_share_end(ShareOf(Now() + input_time, 1));
 }
 
 Instant EpollLoop::ShareOf(Instant end, size_t count) const {

@@ -135,6 +135,8 @@ class EpollLoop final : public EventLoop {
   // Lists the watchers to visit, by rank. Returns whether the crowd is among them.
   bool ListVisits(std::span<const epoll_event> ready);
   void HandleInput(std::span<const epoll_event> ready);
+  // What other lanes of its crew have read for it meanwhile, or it would miss the period's sends.
+  void HandleLateInput();
   // Visits each once, and those with input left again until `end`. Leaves the list empty.
   void Visit(std::vector<uint64_t>& ids, Instant end);
   void ServeCrowd(Instant end);
