@@ -75,6 +75,7 @@ class ServedRange {
   RangeFeed& feed() { return feed_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
+  uint64_t request_count() const { return load_.writes() + load_.reads(); }
 
  private:
   wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }

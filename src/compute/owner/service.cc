@@ -12,6 +12,7 @@
 #include "compute/owner/gauges.h"
 #include "compute/owner/reads/lane_holds.h"
 #include "compute/owner/short_lists.h"
+#include "compute/owner/standby/choice.h"
 #include "compute/owner/standby/owner_watch.h"
 #include "compute/owner/standby/standbys.h"
 #include "compute/owner/takeover/claim.h"
@@ -225,6 +226,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       claim.Park(to, kept.size, kIsWrite, std::move(kept.resume));
       return nullptr;
     }
+    if (owner_watch_.TakeOffered([&](const Bounds& bounds) { return target.IsIn(bounds); }))
+      return LocateUnserved(to, request, target);
     const Directory& directory = lane_.directory;
     const std::optional<Route> hint =
         target.below ? directory.FindBelow(target.key) : directory.Find(target.key);
@@ -633,7 +636,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   // Clients are called in the same round trip as the fences, and their requests are parked.
-  void StandIn(const wire::CoveredRange& covered, OwnerWatch::Cause cause) {
+  void StandIn(const wire::CoveredRange& covered, OwnerWatch::Cause cause, OwnerWatch::Step step) {
     // Where many machines are slow, the few quick ones would get more than they can carry.
     if (cause == OwnerWatch::Cause::kStuck && !standbys_.HasRoom()) return;
     const auto& [range, epoch, owner] = covered.route;
@@ -644,9 +647,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       const Replicator* log = claim->second.log();
       if (log == nullptr || log->epoch() >= epoch) return;
     }
+    move_feed_.Publish({{range, epoch + 1, lane_.options.lane_id}, /*tentative=*/true});
+    if (step == OwnerWatch::Step::kOffer) return;
     alarms.Add();
     standbys_.StandIn(range.id, covered.home);
-    move_feed_.Publish({{range, epoch + 1, lane_.options.lane_id}, /*tentative=*/true});
     OnVacancy(range, epoch);
   }
 
@@ -714,7 +718,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(Requester to, const wire::Ping& /*request*/) { lane_.server.Reply(to, rpc::Done{}); }
 
   void Handle(Requester to, const wire::Roster& /*request*/) {
-    lane_.server.Reply(to, wire::Roster::Reply{lane_.directory.Roster()});
+    wire::Roster::Reply reply{lane_.directory.Roster()};
+    // Proxies take the first few for their witnesses.
+    InterleaveZones(reply.nodes);
+    lane_.server.Reply(to, reply);
   }
 
   void Handle(Requester to, const wire::Report& /*request*/) {
@@ -725,19 +732,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
     reply.refused_files = io::RefusedFile::All();
-    reply.round_trip_us = MedianRoundTrip() / 1us;
+    reply.round_trip_us = MedianRoundTrip(lane_) / 1us;
     reply.busy_percent = static_cast<uint32_t>(100 * lane_.loop.busy_share());
     reply.behind_for_us = lane_.loop.behind_for() / 1us;
     lane_.server.Reply(to, reply);
-  }
-
-  Duration MedianRoundTrip() const {
-    std::vector<Duration> times;
-    for (const auto& [name, peer] : lane_.peers) {
-      if (const std::optional<Duration> time = peer.round_trip()) times.push_back(*time);
-    }
-    std::ranges::sort(times);
-    return times.empty() ? 0ns : times[(times.size() - 1) / 2];
   }
 
   Claim& ClaimFor(const wire::Take& take) {
@@ -751,8 +749,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void ReviewClaims() {
     for (auto& [id, claim] : claims_) claim.HeedRecovery();
-    // Their replicas may have changed.
-    for (const auto& [start, claim] : serving_) standbys_.Cover(claim->serving()->route());
+    for (const auto& [start, claim] : serving_) {
+      // Its replicas may have changed.
+      standbys_.Cover(claim->serving()->route());
+      standbys_.NoteRequestCount(claim->id(), claim->serving()->request_count());
+    }
     for (const auto& [start, claim] : serving_) RaiseLevel(*claim);
     gauges_.Update(claims_);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
@@ -852,7 +853,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   Vouchers vouchers_{lane_};
   MoveFeed move_feed_{lane_.loop, lane_.server};
   Standbys standbys_{lane_, move_feed_};
-  OwnerWatch owner_watch_{lane_, [this](const auto& range, auto cause) { StandIn(range, cause); }};
+  OwnerWatch owner_watch_{lane_, [this](const auto&... alarm) { StandIn(alarm...); }};
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
   absl::btree_multimap<std::string, Claim*, KeyLess> serving_;

@@ -9,7 +9,9 @@ namespace weir::wire {
 struct CoveredRange {
   Route route;
   LaneId home;  // Its owner before any standby took it.
-  WEIR_FIELDS(route, home)
+  // No client has used it lately. It is taken only once one does, or after a long silence.
+  Since<14, bool, IfUnknown::kOmit> is_idle;
+  WEIR_FIELDS(route, home, is_idle)
 };
 
 // Most of its replicas have owed its owner an answer for so long.
@@ -41,8 +43,8 @@ struct AwaitMoves {
   static constexpr OwnerCall kType = OwnerCall::kAwaitMoves;
   struct Move {
     Route route;
-    // The lane has only begun to take the range from a stalled owner, and may yet give up. Calls
-    // that wait for that owner should be sent here at once.
+    // The lane has only begun to take the range from a stalled owner, or will at the first request
+    // for it, and may yet give up. Calls that wait for that owner should be sent here at once.
     bool tentative = false;
     WEIR_FIELDS(route, tentative)
   };

@@ -11,7 +11,8 @@ constexpr size_t kCountPerNode = 4;
 // A lone standby's load would double.
 constexpr size_t kCountPerLaneMin = 2;
 
-// Orders them so that neighbours are in different zones, as far as may be.
+}  // namespace
+
 void InterleaveZones(std::vector<RunningNode>& nodes) {
   std::ranges::sort(nodes, {}, &RunningNode::name);
   std::map<std::string, size_t> zone_sizes;
@@ -20,8 +21,6 @@ void InterleaveZones(std::vector<RunningNode>& nodes) {
   std::ranges::sort(
       nodes, {}, [&](const RunningNode& node) { return std::tie(ranks.at(node.name), node.zone); });
 }
-
-}  // namespace
 
 std::vector<LaneId> ChooseStandbys(const LaneId& self, std::vector<RunningNode> nodes) {
   if (std::ranges::count(nodes, self.node, &RunningNode::name) == 0) {

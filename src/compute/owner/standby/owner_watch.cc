@@ -23,6 +23,8 @@ constexpr double kPatienceWhenBusy = 1.5;
 // After so many times its patience, a standby that could not act leaves the matter to the leases.
 // It was probably cut off itself, and may hear the replicas again before it hears the owner.
 constexpr int kPatiencesUntilStale = 4;
+// A lane that is silent for so long may hang, and the leases do not notice that.
+constexpr int kPatiencesUntilIdleAreTaken = 64;
 
 Counter suspicions("weir_standby_suspicions_total",
                    "Times that a watched owner's beat was overdue");
@@ -52,9 +54,31 @@ void OwnerWatch::Serve(rpc::ReplyTo to, const wire::Cover& beat) {
   }
   owner.least_patience = beat.patience_us * 1us;
   owner.suspected_at.reset();
+  std::erase_if(owner.offered, [&](const auto& offer) {
+    return !busy || std::ranges::count(beat.stuck, offer.first, &wire::StuckRange::id) == 0 ||
+           !owner.ranges.contains(offer.first);
+  });
   owner.heard_at = busy ? std::optional(now) : std::nullopt;
   busy ? LookAt(owner, now + PatienceWith(owner) / 2) : owner.timer.Cancel();
   HearOfStuckRanges(owner, busy ? beat.stuck : std::span<const wire::StuckRange>());
+}
+
+bool OwnerWatch::TakeOffered(absl::FunctionRef<bool(const Bounds&)> has_request) {
+  for (auto& [sender, owner] : owners_) {
+    for (const auto [id, cause] : owner.offered) {
+      const wire::CoveredRange& range = owner.ranges.at(id);
+      if (!has_request(range.route.range.bounds)) continue;
+      owner.offered.erase(id);
+      alarm_(range, cause, Step::kTake);
+      return true;
+    }
+  }
+  return false;
+}
+
+void OwnerWatch::Raise(Owner& owner, const wire::CoveredRange& range, Cause cause) {
+  if (!range.is_idle.value) return alarm_(range, cause, Step::kTake);
+  if (owner.offered.emplace(range.route.range.id, cause).second) alarm_(range, cause, Step::kOffer);
 }
 
 void OwnerWatch::Stop() {
@@ -90,9 +114,8 @@ void OwnerWatch::Look(Owner& owner) {
   const Duration period = owner.least_patience / wire::Cover::kBeatsPerPatience;
   // An owner that closes the connection has chosen another standby, or has died. In that case the
   // memory nodes have offered its ranges already.
-  if (!lane_.server.IsOpen(owner.last_beat) ||
-      now > *owner.heard_at + kPatiencesUntilStale * patience)
-    return;
+  if (!lane_.server.IsOpen(owner.last_beat)) return owner.offered.clear();
+  if (now > *owner.heard_at + kPatiencesUntilStale * patience) return AwaitRequests(owner);
   const bool has_stalled_too = now > owner.look_due + period;
   if (!owner.suspected_at || has_stalled_too) {
     Suspect(owner);
@@ -104,10 +127,22 @@ void OwnerWatch::Look(Owner& owner) {
     const auto hears_owner = [&](const auto& node) { return owner.heard_through.contains(node); };
     if (Votes::Presumed(replicas).QuorumPasses(hears_owner)) return true;
     if (!MostHaveAnswered(replicas, *owner.suspected_at)) return false;
-    alarm_(range, Cause::kSilent);
+    Raise(owner, range, Cause::kSilent);
     return true;
   });
-  if (!owner.untaken.empty()) LookAt(owner, now + period / 4);
+  owner.untaken.empty() ? AwaitRequests(owner) : LookAt(owner, now + period / 4);
+}
+
+// After a stall of its own, the owner's beats may be about to come.
+void OwnerWatch::AwaitRequests(Owner& owner) {
+  if (owner.offered.empty()) return;
+  const Instant now = lane_.loop.ExactNow();
+  const Duration wait = kPatiencesUntilIdleAreTaken * owner.least_patience;
+  if (now < *owner.heard_at + wait || now > owner.look_due + owner.least_patience)
+    return LookAt(owner, std::max(*owner.heard_at + wait, now + owner.least_patience));
+  for (const auto& [id, cause] : std::exchange(owner.offered, {})) {
+    alarm_(owner.ranges.at(id), cause, Step::kTake);
+  }
 }
 
 void OwnerWatch::Suspect(Owner& owner) {
@@ -150,7 +185,7 @@ void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRang
         replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
     owner.counts_as_late |= IsLate(owner, std::min<uint64_t>(lag_us, UINT32_MAX) * 1us);
     if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
-      alarm_(covered->second, Cause::kStuck);
+      Raise(owner, covered->second, Cause::kStuck);
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "compute/owner/lane.h"
 #include "protocol/wire/standby_calls.h"
 
@@ -15,14 +17,20 @@ namespace weir::owner {
 // With the pings it summons the owner through those replicas. If that answers through most, only
 // the way between the two has failed, and the range stays.
 // It takes a stuck range only if most replicas answer this lane promptly.
+//
+// A move is work, and work makes beats late. So an idle range is only offered to the clients. It is
+// taken when one of them sends a request for it, or once the silence has lasted for long.
 class OwnerWatch {
  public:
   enum class Cause : bool { kSilent, kStuck };
-  using Alarm = absl::AnyInvocable<void(const wire::CoveredRange&, Cause)>;
+  enum class Step : bool { kOffer, kTake };
+  using Alarm = absl::AnyInvocable<void(const wire::CoveredRange&, Cause, Step)>;
 
   OwnerWatch(Lane& lane, Alarm alarm) : lane_(lane), alarm_(std::move(alarm)) {}
 
   void Serve(rpc::ReplyTo to, const wire::Cover& beat);
+  // For a request that no range of this lane has. True if it has raised the alarm for one.
+  bool TakeOffered(absl::FunctionRef<bool(const Bounds&)> has_request);
   // Answers all beats, and forgets their senders.
   void Stop();
 
@@ -46,6 +54,7 @@ class OwnerWatch {
     // While it has stuck ranges: after when an answer of each of their replicas counts.
     std::map<std::string, Instant> asked_at;
     bool counts_as_late = false;
+    std::map<RangeId, Cause> offered;  // Each stands for as long as its cause.
     io::Timer timer;
   };
 
@@ -55,6 +64,8 @@ class OwnerWatch {
   static void LookAt(Owner& owner, Instant time);
   void Look(Owner& owner);
   void Suspect(Owner& owner);
+  void Raise(Owner& owner, const wire::CoveredRange& range, Cause cause);
+  void AwaitRequests(Owner& owner);
   void Summon(const Owner& owner, const std::string& node);
   void HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRange> stuck);
   bool IsPrompt(Owner& owner, const std::string& node);

@@ -13,6 +13,7 @@ constexpr Duration kReviewPeriod = 500ms;
 constexpr uint32_t kProbationBeats = 32;
 // A range that has not gone back by then stays.
 constexpr Duration kHomeLifetime = 30s;
+constexpr Duration kIdleAfter = 3s;
 constexpr size_t kRetryBytesMax = 2 * kMiB;
 // A take-over and the clients' resends take about so many round trips. A shorter wait for the owner
 // would cost more in false alarms than it could save. See journal/patient-standbys.md.
@@ -36,6 +37,19 @@ Duration MedianRoundTrip(const Lane& lane) {
 
 Standbys::Standbys(Lane& lane, MoveFeed& feed) : lane_(lane), feed_(feed) {
   review_timer_.After(kReviewPeriod);
+}
+
+void Standbys::NoteRequestCount(RangeId id, uint64_t count) {
+  const auto found = ranges_.find(id);
+  if (found == ranges_.end()) return;
+  Range& range = found->second;
+  const Instant now = lane_.loop.now();
+  // It starts again with each epoch.
+  if (std::exchange(range.request_count, count) != count && count > 0) range.used_at = now;
+  const bool is_idle = range.used_at < now - kIdleAfter;
+  if (std::exchange(range.is_idle, is_idle) == is_idle || range.standby == nullptr) return;
+  range.standby->changed.insert(id);
+  send_changes_.Schedule();
 }
 
 void Standbys::NoteLargeWrite() {
@@ -84,7 +98,6 @@ void Standbys::Forget(RangeId range) {
 void Standbys::StandIn(RangeId range, const LaneId& home) {
   Forget(range);
   ranges_[range] = {.home = home, .taken_at = lane_.loop.now(), .on_probation = true};
-  NoteRequest();
 }
 
 bool Standbys::HasRoom() const {
@@ -193,7 +206,8 @@ void Standbys::Send(Standby& standby) {
   for (const RangeId id : std::exchange(standby.changed, {})) {
     if (standby.ranges.contains(id)) {
       const Range& range = ranges_.at(id);
-      beat.added.push_back({*range.route, range.home.value_or(lane_.options.lane_id)});
+      beat.added.push_back(
+          {*range.route, range.home.value_or(lane_.options.lane_id), {range.is_idle}});
     } else {
       beat.removed.push_back(id);
     }

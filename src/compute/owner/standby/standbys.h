@@ -23,6 +23,9 @@ class Standbys {
     if (std::exchange(beats_left_, kBeatsAfterRequest) == 0) Beat();
   }
 
+  // To be called every second for each range that is served, with a count of its clients' requests.
+  void NoteRequestCount(RangeId id, uint64_t count);
+
   // Each move has clients send all such writes again, which may cost more than any stall. So the
   // ranges that this lane stands in for stay here, uncovered, for half a minute.
   void NoteLargeWrite();
@@ -64,6 +67,9 @@ class Standbys {
   struct Range {
     std::optional<Route> route;  // Nothing while it is not to be covered.
     Standby* standby = nullptr;
+    uint64_t request_count = 0;
+    Instant used_at = Instant::min();
+    bool is_idle = true;  // As its standby knows it.
     // The rest is for a range that this lane stands in for.
     std::optional<LaneId> home;
     Instant taken_at;

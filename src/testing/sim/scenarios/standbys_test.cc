@@ -175,6 +175,51 @@ TEST_P(Standby, WatchesAgainAfterALongStallOfItsOwn) {
   EXPECT_LT(WriteFor(1s) / 1ms, 30);
 }
 
+class IdleRange : public Standby {
+ protected:
+  // It has the key "a", and the busy range is the upper part.
+  IdleRange() {
+    scene_.Put("a", "1");
+    EXPECT_TRUE(scene_.Call(wire::Split{"m"}));
+    WriteFor(6s);
+    before_ = idle_route();
+  }
+
+  Route idle_route() { return *scene_.compute(1).directory()->Find("a"); }
+
+  Route before_;
+};
+
+INSTANTIATE_TEST_SUITE_P(ComputeCounts, IdleRange, testing::Values(2, 3, 6));
+
+TEST_P(IdleRange, StaysWithAnOwnerThatStalls) {
+  Stall(owner(), 200ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 30);
+  EXPECT_NE(route().owner, before_.owner);
+  const Duration began = scene_.now();
+  EXPECT_EQ(scene_.Get("a"), "1");
+  EXPECT_LT((scene_.now() - began) / 1ms, 10);
+  EXPECT_EQ(idle_route(), before_);
+}
+
+TEST_P(IdleRange, IsTakenForItsFirstWrite) {
+  for (const Duration delay : {1ms, 12ms, 40ms, 400ms}) {
+    Stall(scene_.compute(idle_route().owner.node.back() - '0'), 500ms);
+    scene_.Pass(delay);
+    const Duration began = scene_.now();
+    scene_.Put("a", "2");
+    EXPECT_LT((scene_.now() - began) / 1ms, 30) << "after " << delay / 1ms << " ms";
+    WriteFor(6s);
+  }
+  EXPECT_EQ(idle_route().epoch, before_.epoch + 4);
+}
+
+TEST_P(IdleRange, IsTakenFromAnOwnerThatHangs) {
+  Stall(owner(), 5s);
+  WriteFor(2s);
+  EXPECT_NE(idle_route().owner, before_.owner);
+}
+
 TEST_P(Standby, DoesNotWatchAnIdleOwner) {
   scene_.Pass(15s);
   Stall(owner(), 200ms);
