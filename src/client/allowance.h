@@ -28,6 +28,7 @@ class Allowance {
         : whole_(std::exchange(other.whole_, nullptr)), size_(other.size_) {}
     ~Share() { Return(); }
 
+    size_t size() const { return size_; }
     // Large answers leave an eighth to the other operations.
     [[nodiscard]] bool Grow(size_t size) {
       size_ += size;

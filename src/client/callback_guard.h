@@ -6,6 +6,7 @@
 #include <memory>
 #include <variant>
 
+#include "client/callbacks.h"
 #include "common/base/slot_table.h"
 #include "weir/store.h"
 
@@ -13,13 +14,20 @@ namespace weir::client {
 
 // Keeps the exceptions of a program's callbacks out of the client's own code, which would lose the
 // rest of its turn's work.
-class CallbackGuard {
+class CallbackGuard final : public Callbacks {
  public:
-  // The result is small enough to need no allocation.
+  void OnWritten(uint64_t tag, Status status, std::span<const Outcome> outcomes) override {
+    Catch([&] { Callbacks::OnWritten(tag, status, outcomes); });
+  }
+  void OnRead(uint64_t tag, Status status, Value value, const wire::Stamp& at) override {
+    Catch([&] { Callbacks::OnRead(tag, status, value, at); });
+  }
+
+  // For all other callbacks. The result is small enough to need no allocation.
   template <class... Args>
   std::function<void(Args...)> Wrap(std::function<void(Args...)> done) {
-    return [this, id = callbacks_.Add(std::move(done))](Args... args) {
-      Catch([&] { std::get<std::function<void(Args...)>>(callbacks_.Take(id))(args...); });
+    return [this, id = wrapped_.Add(std::move(done))](Args... args) {
+      Catch([&] { std::get<std::function<void(Args...)>>(wrapped_.Take(id))(args...); });
     };
   }
 
@@ -74,9 +82,8 @@ class CallbackGuard {
     }
   }
 
-  SlotTable<std::variant<WriteCallback, TransactionCallback, GetCallback, MultiGetCallback,
-                         ScanCallback, OpenCallback, FeedCallback>>
-      callbacks_;
+  SlotTable<std::variant<CloseCallback, MultiGetCallback, ScanCallback, OpenCallback, FeedCallback>>
+      wrapped_;
   std::deque<std::exception_ptr> caught_;
 };
 

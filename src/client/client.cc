@@ -60,16 +60,18 @@ class PolledClient final : public Client {
   }
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
-    store().Put(key, value, guard_.Wrap(std::move(done)));
+    const Operation step{.kind = Operation::Kind::kPut, .key = key, .value = value};
+    store().Write({&step, 1}, guard_, guard_.Add(std::move(done)));
   }
   void Erase(std::string_view key, WriteCallback done) override {
-    store().Erase(key, guard_.Wrap(std::move(done)));
+    const Operation step{.kind = Operation::Kind::kErase, .key = key};
+    store().Write({&step, 1}, guard_, guard_.Add(std::move(done)));
   }
   void Transact(std::span<const Operation> operations, TransactionCallback done) override {
-    store().Transact(operations, guard_.Wrap(std::move(done)));
+    store().Write(operations, guard_, guard_.Add(std::move(done)));
   }
   void Get(std::string_view key, GetCallback done) override {
-    store().Get(key, guard_.Wrap(std::move(done)));
+    store().Read(key, /*presence_only=*/false, guard_, guard_.Add(std::move(done)));
   }
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
     store().MultiGet(keys, guard_.Wrap(std::move(done)));
@@ -129,7 +131,9 @@ class PolledClient final : public Client {
     return !failing_;
   }
 
-  Store& store() { return IsUsable() ? static_cast<Store&>(*router_) : *failing_; }
+  client::Submitter& store() {
+    return IsUsable() ? static_cast<client::Submitter&>(*router_) : *failing_;
+  }
 
   const uint64_t fork_count_ = ForkCount();
   client::CallbackGuard guard_;

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "client/test_lookups.h"
 #include "common/io/loop/loop_thread.h"
 #include "common/io/net/listener.h"
 #include "common/rpc/server.h"
@@ -29,9 +30,8 @@ class Seed {
     server_.Handle<wire::Hold>([this](rpc::ReplyTo to, const auto& /*hold*/) {
       server_.Reply(to, wire::Hold::Reply{.route = {.owner = {.address = address()}}});
     });
-    server_.Handle<wire::Get>([this, cluster](rpc::ReplyTo to, const auto& /*get*/) {
-      server_.Reply(to, wire::Get::Reply{cluster});
-    });
+    client::test::HandleLookups(
+        server_, [cluster](std::string_view /*key*/) { return std::string(cluster); });
   }
 
   std::string address() const { return fmt::format("127.0.0.1:{}", listener_->port()); }

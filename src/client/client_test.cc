@@ -8,6 +8,7 @@
 
 #include <thread>
 
+#include "client/test_lookups.h"
 #include "common/io/net/listener.h"
 #include "common/rpc/server.h"
 #include "protocol/wire/owner_calls.h"
@@ -31,8 +32,7 @@ class ClientTest : public testing::Test {
     server_.Handle<wire::Hold>([this](rpc::ReplyTo to, const auto& /*hold*/) {
       server_.Reply(to, wire::Hold::Reply{.at = {1, 1}, .route = {.owner = {.address = address_}}});
     });
-    server_.Handle<wire::Get>(
-        [this](rpc::ReplyTo to, const auto& get) { server_.Reply(to, wire::Get::Reply{get.key}); });
+    client::test::HandleLookups(server_, [](std::string_view key) { return key; });
     thread_ = std::jthread([this] { loop_->Run(); });
   }
   ~ClientTest() override { loop_->Stop(); }

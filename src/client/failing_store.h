@@ -4,12 +4,12 @@
 #include <utility>
 #include <vector>
 
-#include "weir/store.h"
+#include "client/submitter.h"
 
 namespace weir::client {
 
 // Stands in for a router that cannot be used: every operation fails with kInvalid and the cause.
-class FailingStore final : public Store {
+class FailingStore final : public Submitter {
  public:
   explicit FailingStore(std::string cause) : cause_(std::move(cause)) {}
 

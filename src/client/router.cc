@@ -1,5 +1,6 @@
 #include "client/router.h"
 
+#include "client/callbacks.h"
 #include "client/feed/feed_opening.h"
 #include "client/feed/feed_reading.h"
 #include "client/reads/lasting_snapshot.h"
@@ -55,6 +56,19 @@ Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCurs
   return {Status::Code::kInvalid, "the cursor to read up to must cover the feed's interval"};
 }
 
+struct LookupEnd {
+  void Foresee() const { to.Foresee(tag); }
+  void operator()(const rpc::Result<wire::Get::Reply>& result, Link* /*link*/) {
+    share.Return();
+    if (result.ok()) return to.OnRead(tag, {}, result.reply.value, result.reply.at);
+    to.OnRead(tag, ToStatus(result.code, result.detail), {}, {});
+  }
+
+  Allowance::Share share;
+  Completion& to;
+  uint64_t tag;
+};
+
 // Checks and admits each operation, and hands it to the part that carries it out.
 class LoopRouter final : public Router {
  public:
@@ -71,29 +85,36 @@ class LoopRouter final : public Router {
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
     const Operation step{.kind = Operation::Kind::kPut, .key = key, .value = value};
-    Write({&step, 1}, std::move(done));
+    Write({&step, 1}, callbacks_, callbacks_.Add(std::move(done)));
   }
 
   void Erase(std::string_view key, WriteCallback done) override {
     const Operation step{.kind = Operation::Kind::kErase, .key = key};
-    Write({&step, 1}, std::move(done));
+    Write({&step, 1}, callbacks_, callbacks_.Add(std::move(done)));
   }
 
   void Transact(std::span<const Operation> operations, TransactionCallback done) override {
-    Write(operations, std::move(done));
+    Write(operations, callbacks_, callbacks_.Add(std::move(done)));
   }
 
   void Get(std::string_view key, GetCallback done) override {
-    Read(key, /*presence_only=*/false, std::move(done));
+    Read(key, /*presence_only=*/false, callbacks_, callbacks_.Add(std::move(done)));
   }
 
   void Write(std::span<const Operation> steps, Completion& to, uint64_t tag) override {
-    Submitter::Write(steps, to, tag);
+    const Status validity = wire::Validate(steps);
+    const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
+    const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");
+    if (status.ok()) return writes_.Start(steps, {*allowance_, size}, to, tag);
+    AnswerLater([&to, tag, status] { to.OnWritten(tag, status, {}); });
   }
 
   void Read(std::string_view key, bool presence_only, Completion& to, uint64_t tag) override {
-    Read(key, presence_only,
-         [this, &to, tag](Status status, Value value) { to.OnRead(tag, status, value, read_at_); });
+    const Status status = AdmitCall(ValidateKey(key), key.size(), key);
+    if (!status.ok()) return AnswerLater([&to, tag, status] { to.OnRead(tag, status, {}, {}); });
+    static_assert(Reads::IsSmall<wire::Get, LookupEnd>());
+    reads_.Ask(key, wire::Get{.presence_only = presence_only, .party = reads_.party()},
+               LookupEnd{{*allowance_, key.size()}, to, tag});
   }
 
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
@@ -164,11 +185,12 @@ class LoopRouter final : public Router {
   }
 
   void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }
+  void AllowShedding(bool allowed) override { dispatcher_.AllowShedding(allowed); }
 
   bool idle() const override { return allowance_->unused() && answers_.empty(); }
   PatientParties& patient_parties() override { return writes_.patient_parties(); }
   Locator& locator() override { return dispatcher_.locator(); }
-  const wire::Stamp& read_at() const override { return read_at_; }
+  const wire::Stamp& read_at() const override { return callbacks_.read_at(); }
 
  private:
   // For a scan that wants no row, but must still tell whether its snapshot is gone.
@@ -181,26 +203,13 @@ class LoopRouter final : public Router {
         .Start();
   }
 
-  void Read(std::string_view key, bool presence_only, GetCallback&& done) {
-    const Status status = AdmitCall(ValidateKey(key), key.size(), key);
-    if (!status.ok()) return AnswerEmpty(std::move(done), status);
-    reads_.Ask(key, wire::Get{.presence_only = presence_only, .party = reads_.party()},
-               [this, share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
-                   const auto& result, Link* /*link*/) mutable {
-                 share.Return();
-                 read_at_ = result.reply.at;
-                 if (result.ok()) return done({}, result.reply.value);
-                 done(ToStatus(result.code, result.detail), {});
-               });
-  }
-
   void ReadMany(std::span<const std::string_view> keys, bool presence_only, ValueSink* sink,
                 MultiGetCallback done) {
     if (keys.size() == 1) {
       GetCallback as_list = [done = std::move(done)](Status status, Value value) {
         done(status, {&value, status.ok() ? 1U : 0U});
       };
-      return Read(keys.front(), presence_only, std::move(as_list));
+      return Read(keys.front(), presence_only, callbacks_, callbacks_.Add(std::move(as_list)));
     }
     Status status;
     size_t size = 0;
@@ -214,14 +223,6 @@ class LoopRouter final : public Router {
         .Add<client::MultiGet>(keys, presence_only, sink, Allowance::Share(*allowance_, size),
                                std::move(done))
         .Start();
-  }
-
-  void Write(std::span<const Operation> steps, Writes::Callback&& done) {
-    const Status validity = wire::Validate(steps);
-    const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
-    const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");
-    if (status.ok()) return writes_.Start(steps, size, *allowance_, std::move(done));
-    AnswerLater([done = std::move(done), status]() mutable { Writes::Run(done, status); });
   }
 
   Status Admit(Status validity, size_t size) const {
@@ -251,10 +252,10 @@ class LoopRouter final : public Router {
 
   const bool has_addresses_;
   const std::shared_ptr<Allowance> allowance_;
+  Callbacks callbacks_;
   Dispatcher dispatcher_;
   Writes writes_;
   Reads reads_;
-  wire::Stamp read_at_;
   std::vector<Task> answers_;  // Soon emptied.
   Duration answer_delay_{};    // For the next of them.
   io::Timer answer_timer_;

@@ -18,8 +18,9 @@ class Locator;
 // it drops the callbacks that have not run, and must not be done from one of them.
 //
 // It checks each operation, and takes a share of its Allowance. Writes then numbers a write, and
-// Reads runs the rest, such as a Scan or a MultiGet over a Snapshot. Each call that they make is an
+// Reads runs the rest, such as a Scan or a MultiGet over a Snapshot. Each call that they make is a
 // PendingCall, which the Dispatcher sends, and sends again, on the Link that the Locator finds.
+// The writes of one turn to one lane travel as one Frame, and so do the lookups.
 class Router : public Submitter {
  public:
   // Whether every callback has run.
@@ -30,7 +31,8 @@ class Router : public Submitter {
   virtual const wire::Stamp& read_at() const = 0;
 };
 
-// Whether a node that lacks CPU may refuse the router's calls. Its caller may limit them by itself.
+// Whether the router judges which calls a node that lacks CPU may refuse. If not, its caller does:
+// see Submitter::AllowShedding().
 enum class Shedding : bool { kOff, kOn };
 
 // `addresses` are compute nodes to ask when no owner is known or the known one does not answer.

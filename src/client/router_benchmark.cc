@@ -8,6 +8,7 @@
 #include "common/rpc/caller.h"
 #include "common/rpc/server.h"
 #include "common/rpc/test_loop.h"
+#include "protocol/wire/batches.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::client {
@@ -26,8 +27,8 @@ struct Rig {
       const Descriptor descriptor{1, {Key(range * range_size), Key((range + 1) * range_size)}};
       server.Reply(to, wire::Hold::Reply{.route = {descriptor, 1, {.address = "node"}}});
     });
-    server.Handle<wire::Write>(
-        [this](rpc::ReplyTo to, auto&) { server.Reply(to, wire::Write::Reply{}); });
+    HandleBatch<wire::WriteBatch>("");
+    HandleBatch<wire::GetBatch>(Encoded(wire::Get::Reply{value}));
     server.Handle<wire::Get>(
         [this](rpc::ReplyTo to, auto&) { server.Reply(to, wire::Get::Reply{value}); });
     server.Handle<wire::Scan>(
@@ -35,6 +36,18 @@ struct Rig {
     for (int i = 0; i < kKeyCount; ++i) keys.push_back(Key(loop.Random() % kKeyCount));
     for (const std::string& key : keys) router->Get(key, [](auto...) {});
     loop.RunFor(1s);
+  }
+
+  template <class Batch>
+  void HandleBatch(std::string body) {
+    server.Handle<Batch>([this, body](rpc::ReplyTo to, const Batch& batch) {
+      uint32_t index = 0;
+      answers.Clear();
+      std::ignore = wire::ReadItems<typename Batch::Item>(batch.items, [&](const auto& /*item*/) {
+        Encode(answers, wire::Answer{.index = index++, .body = body});
+      });
+      server.Reply(to, wire::Answers{answers.view()});
+    });
   }
 
   template <class Issue>
@@ -54,6 +67,7 @@ struct Rig {
   const int64_t range_size;
   const std::string value = std::string(300, 'v');
   std::vector<std::string> keys;
+  Buffer answers;
   rpc::TestLoop loop;
   rpc::Server server;
   std::unique_ptr<Router> router = MakeRouter(loop, {"node"});

@@ -13,10 +13,11 @@ namespace weir::client {
 // outlast them, or their router. The views last until the call returns.
 class Completion {
  public:
-  // There may be no outcomes if all steps were blind.
   virtual void OnWritten(uint64_t tag, Status status, std::span<const Outcome> outcomes) = 0;
   // After a success, `at` says where in its range's log the key was read.
   virtual void OnRead(uint64_t tag, Status status, Value value, const wire::Stamp& at) = 0;
+  // A hint that one of those will soon follow, for prefetching.
+  virtual void Foresee(uint64_t /*tag*/) {}
 
  protected:
   ~Completion() = default;
@@ -34,6 +35,10 @@ class Submitter : public Store {
   virtual void Read(std::string_view key, bool /*presence_only*/, Completion& to, uint64_t tag) {
     Get(key, [&to, tag](Status status, Value value) { to.OnRead(tag, status, value, {}); });
   }
+
+  // Says whether the operations issued from now on may be refused by a lane that lacks CPU, for a
+  // router that does not judge that by itself. At first they may not.
+  virtual void AllowShedding(bool /*allowed*/) {}
 };
 
 }  // namespace weir::client

@@ -9,6 +9,7 @@
 #include "common/rpc/server.h"
 #include "common/rpc/test_loop.h"
 #include "protocol/lease/clock.h"
+#include "protocol/wire/batches.h"
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/standby_calls.h"
@@ -20,11 +21,21 @@ using enum wire::OwnerCall;
 using Code = rpc::Code;
 using Rows = std::vector<std::pair<std::string, std::string>>;
 
-// A request that has reached a node, and that the script may serve, refuse or put off.
+// Takes a call's answer: a failure's detail, or else the encoded reply.
+using Respond = std::function<void(Code, std::string_view)>;
+
+// A request that has reached a node, alone or in a batch. The script may serve, refuse or put it
+// off.
 struct Call {
-  void Serve() const { serve(to); }
-  void ServeWithoutReply() const { serve({}); }
-  void Fail(Code code, std::string_view detail = {}) const { server->Fail(to, code, detail); }
+  void Serve() const { serve(respond); }
+  void ServeWithoutReply() const {
+    serve([](Code /*code*/, std::string_view /*body*/) {});
+  }
+  void Fail(Code code, std::string_view detail = {}) const { respond(code, detail); }
+  template <class Message>
+  void Reply(const Message& reply) const {
+    respond(Code::kOk, Encoded(reply));
+  }
 
   std::string node;
   wire::OwnerCall type;
@@ -38,9 +49,9 @@ struct Call {
   bool freeze = false;
   Instant due;                    // Of a port's write.
   std::optional<uint64_t> party;  // Of a read, unless it only asks for a route.
-  rpc::Server* server;
-  rpc::ReplyTo to;
-  std::function<void(rpc::ReplyTo)> serve;
+  bool sheddable = false;
+  Respond respond;
+  std::function<void(const Respond&)> serve;
 };
 
 // For tests: three one-lane nodes "a", "b" and "c" that keep the owner's side of the calls over one
@@ -69,6 +80,8 @@ class TestCluster {
       Handle<wire::ReleaseLane>(node);
       Handle<wire::Pin>(node);
       Handle<wire::Unpin>(node);
+      HandleBatches<wire::WriteBatch>(node);
+      HandleBatches<wire::GetBatch>(node);
       HandleAsides(servers_[node]);
     }
     router = MakeRouter(loop, seeds);
@@ -176,8 +189,10 @@ class TestCluster {
   rpc::TestLoop loop;
   std::function<void(const Call&)> script = &Call::Serve;
   std::map<std::string, std::string, std::less<>> data;
-  Rows applied;  // Every put, in order.
-  std::map<wire::OwnerCall, int> call_counts;
+  Rows applied;                                // Every put, in order.
+  std::map<wire::OwnerCall, int> call_counts;  // Each item of a batch counts as its single call.
+  int batch_count = 0;
+  std::string garbled_answers;  // If set, they replace the next part of a reply.
   int freeze_count = 0;
   uint64_t horizon = 0;  // Lower numbers are stale.
   // Lets a write pass whose predecessor is below any floor, not only below its own.
@@ -210,9 +225,14 @@ class TestCluster {
   };
 
   struct Requester {
-    rpc::Server& server;
+    void Fail(Code code, std::string_view detail = {}) const { respond(code, detail); }
+    template <class Message>
+    void Reply(const Message& reply) const {
+      respond(Code::kOk, Encoded(reply));
+    }
+
     const std::string& node;
-    rpc::ReplyTo to;
+    const Respond& respond;
   };
 
   WriteCallback Recorder(Answer& answer) {
@@ -226,16 +246,69 @@ class TestCluster {
   void Handle(const std::string& node) {
     rpc::Server& server = servers_[node];
     server.Handle<Request>([this, &server, node](rpc::ReplyTo to, const Request& request) {
-      Call call{.node = node, .type = Request::kType, .server = &server, .to = to};
-      Describe(request, call);
-      call.serve = [this, &server, node, bytes = Encoded(request)](rpc::ReplyTo reply_to) {
-        Request copy;
-        ASSERT_TRUE(Decode(bytes, copy));
-        Serve({server, node, reply_to}, copy);
-      };
-      ++call_counts[call.type];
-      script(call);
+      Run(node, request, server.sheddable() == rpc::Sheddable::kYes,
+          [&server, to](Code code, std::string_view body) {
+            if (code != Code::kOk) return server.Fail(to, code, body);
+            typename Request::Reply reply;
+            ASSERT_TRUE(Decode(body, reply));
+            server.Reply(to, reply);
+          });
     });
+  }
+
+  // Each item is answered in a part of its own.
+  template <class Batch>
+  void HandleBatches(const std::string& node) {
+    struct Open {
+      rpc::ReplyTo to;
+      std::set<uint32_t> unanswered;
+    };
+    rpc::Server& server = servers_[node];
+    server.Handle<Batch>([this, &server, node](rpc::ReplyTo to, const Batch& batch) {
+      using Item = typename Batch::Item;
+      ++batch_count;
+      std::vector<Item> items;
+      ASSERT_TRUE(wire::ReadItems<Item>(batch.items, [&](auto item) { items.push_back(item); }));
+      const auto open = std::make_shared<Open>(Open{to});
+      for (uint32_t index = 0; index < items.size(); ++index) open->unanswered.insert(index);
+      for (uint32_t index = 0; index < items.size(); ++index) {
+        Run(node, Unpacked(batch, items[index]), server.sheddable() == rpc::Sheddable::kYes,
+            [this, &server, open, index](Code code, std::string_view body) {
+              if (open->unanswered.erase(index) == 0) return;
+              wire::Write::Reply reply{body};
+              if (Batch::kType == kWriteBatch && code == Code::kOk) {
+                ASSERT_TRUE(Decode(body, reply));
+              }
+              std::string part = std::exchange(garbled_answers, {});
+              if (part.empty()) part = Encoded(wire::Answer{index, code, reply.outcomes});
+              if (open->unanswered.empty()) return server.Reply(open->to, wire::Answers{part});
+              std::ignore = server.ReplyInPart(open->to, wire::Answers{part});
+            });
+      }
+    });
+  }
+
+  static wire::Write Unpacked(const wire::WriteBatch& batch, const wire::WriteBatch::Item& item) {
+    return {batch.client,    item.number,    item.floor_distance, item.after_distance,
+            item.operations, item.party,     item.in_doubt,       batch.lease_period,
+            item.deadline,   item.withdrawn, batch.unreached,     {item.overdue_us},
+            {item.insists}};
+  }
+  static wire::Get Unpacked(const wire::GetBatch& /*batch*/, const wire::GetBatch::Item& item) {
+    return {item.key, item.at, item.unchanged, item.presence_only, {item.party}};
+  }
+
+  template <class Request>
+  void Run(const std::string& node, const Request& request, bool sheddable, Respond respond) {
+    Call call{.node = node, .type = Request::kType, .sheddable = sheddable, .respond = respond};
+    Describe(request, call);
+    call.serve = [this, node, bytes = Encoded(request)](const Respond& to) {
+      Request copy;
+      ASSERT_TRUE(Decode(bytes, copy));
+      Serve({node, to}, copy);
+    };
+    ++call_counts[call.type];
+    script(call);
   }
 
   void HandleAsides(rpc::Server& server) {
@@ -288,7 +361,7 @@ class TestCluster {
 
   static bool Owns(const Requester& requester, const Range& range) {
     if (range.route.owner.node == requester.node) return true;
-    requester.server.Fail(requester.to, Code::kElsewhere, Encoded(std::optional(range.route)));
+    requester.Fail(Code::kElsewhere, Encoded(std::optional(range.route)));
     return false;
   }
 
@@ -306,7 +379,7 @@ class TestCluster {
   const Pin* Use(const Requester& requester, wire::Stamp at) {
     Pin& pin = pins_.at(at.position - 1);
     if (loop.now() - pin.last_used > 1s) {
-      requester.server.Fail(requester.to, Code::kExpired);
+      requester.Fail(Code::kExpired);
       return nullptr;
     }
     pin.last_used = loop.now();
@@ -319,18 +392,18 @@ class TestCluster {
     if (!Owns(requester, range)) return;
     if (IsHeld(range)) {
       range.held_until = std::min(range.held_until, loop.now() + wire::Hold::kDelayMax);
-      return requester.server.Fail(requester.to, Code::kRetry);
+      return requester.Fail(Code::kRetry);
     }
     const uint64_t floor = std::max(range.floor, horizon);
     if (write.number < floor) {
-      return requester.server.Fail(requester.to, Code::kStaleNumber, Encoded(Fixed64(floor)));
+      return requester.Fail(Code::kStaleNumber, Encoded(Fixed64(floor)));
     }
     if (!range.logged.contains(write.number)) {
       const uint64_t own_floor = write.number - write.floor_distance;
       const uint64_t after = write.number - write.after_distance;
       if (after != write.number && !range.logged.contains(after) &&
           after >= std::max(own_floor, lenient ? floor : 0)) {
-        return requester.server.Fail(requester.to, Code::kOutOfOrder);
+        return requester.Fail(Code::kOutOfOrder);
       }
       range.floor = std::max(range.floor, own_floor);
       range.logged.insert(write.number);
@@ -339,7 +412,7 @@ class TestCluster {
         if (step.kind == Operation::Kind::kErase) data.erase(std::string(step.key));
       }
     }
-    requester.server.Reply(requester.to, wire::Write::Reply{});
+    requester.Reply(wire::Write::Reply{});
   }
 
   void Serve(const Requester& requester, const wire::Get& get) {
@@ -354,12 +427,11 @@ class TestCluster {
       if (get.unchanged &&
           (get.at.epoch != RouteOf(get.key).epoch ||
            std::ranges::any_of(std::span(applied).subspan(pin->applied_count), is_key))) {
-        return requester.server.Fail(requester.to, Code::kExpired);
+        return requester.Fail(Code::kExpired);
       }
     }
     const auto found = state->find(get.key);
-    requester.server.Reply(requester.to,
-                           wire::Get::Reply{found == state->end() ? Value() : found->second});
+    requester.Reply(wire::Get::Reply{found == state->end() ? Value() : found->second});
   }
 
   void Serve(const Requester& requester, const wire::Scan& scan) {
@@ -370,8 +442,7 @@ class TestCluster {
     if (!Owns(requester, range)) return;
     wire::Scan::Reply reply{.at = scan.at == wire::kLatest ? NewPosition(range) : scan.at};
     if (scan.snapshot != 0) {
-      if (!range.pinned.contains(scan.snapshot))
-        return requester.server.Fail(requester.to, Code::kExpired);
+      if (!range.pinned.contains(scan.snapshot)) return requester.Fail(Code::kExpired);
       reply.at = range.pinned.at(scan.snapshot);
       pins_.at(reply.at.position - 1).last_used = loop.now();
     }
@@ -398,7 +469,7 @@ class TestCluster {
     Buffer encoded;
     for (const Row& row : rows) wire::EncodeRow(encoded, {row.key, row.value});
     reply.rows = encoded.view();
-    requester.server.Reply(requester.to, reply);
+    requester.Reply(reply);
   }
 
   void Serve(const Requester& requester, const wire::Hold& hold) {
@@ -407,7 +478,7 @@ class TestCluster {
     if (!Owns(requester, range)) return;
     const wire::Stamp at = NewPosition(range);
     if (hold.freeze) Freeze(range, at);
-    requester.server.Reply(requester.to, wire::Hold::Reply{at, range.route, at.position});
+    requester.Reply(wire::Hold::Reply{at, range.route, at.position});
   }
 
   void Freeze(Range& range, wire::Stamp at) {
@@ -431,7 +502,7 @@ class TestCluster {
         reply.others.push_back(range.route);
       }
     }
-    requester.server.Reply(requester.to, reply);
+    requester.Reply(reply);
   }
 
   void Serve(const Requester& requester, const wire::ReleaseLane& release) {
@@ -440,17 +511,17 @@ class TestCluster {
       Range& range = RangeOf(part.bounds.start);
       if (IsHeld(range) && range.holds.erase(part.at.position) > 0) reply.parts.push_back(part);
     }
-    requester.server.Reply(requester.to, reply);
+    requester.Reply(reply);
   }
 
   void Serve(const Requester& requester, const wire::Release& release) {
     for (auto& [start, range] : ranges_) {
       if (range.route.range.id == release.range && IsHeld(range) &&
           range.holds.erase(release.hold)) {
-        return requester.server.Reply(requester.to, rpc::Done{});
+        return requester.Reply(rpc::Done{});
       }
     }
-    requester.server.Fail(requester.to, Code::kRetry);
+    requester.Fail(Code::kRetry);
   }
 
   void Serve(const Requester& requester, const wire::Pin& pin) {
@@ -462,14 +533,14 @@ class TestCluster {
       EXPECT_EQ(state->bounds.Intersect(pin.interval), pin.interval);
       range.pinned[pin.snapshot] = pin.at;
     }
-    requester.server.Reply(requester.to, wire::Pin::Reply{range.route.range.bounds});
+    requester.Reply(wire::Pin::Reply{range.route.range.bounds});
   }
 
   void Serve(const Requester& requester, const wire::Unpin& unpin) {
     Range& range = RangeOf(unpin.key);
     if (!Owns(requester, range)) return;
     const bool found = range.pinned.erase(unpin.snapshot) > 0;
-    requester.server.Reply(requester.to, wire::Unpin::Reply{range.route.range.bounds, found});
+    requester.Reply(wire::Unpin::Reply{range.route.range.bounds, found});
   }
 
   std::map<std::string, rpc::Server> servers_;

@@ -43,7 +43,13 @@ class Reads {
   // Link* that answered, and never runs inside this call.
   template <class Request, class Callback>
   void Ask(std::string_view key, Request request, Callback done) {
-    dispatcher_.Start(Add<Question<Request, Callback>>(key, std::move(request), std::move(done)));
+    dispatcher_.Start(Add<Asked<Request, Callback>>(key, std::move(request), std::move(done)));
+  }
+
+  // Whether Ask() would need no allocation for a short key.
+  template <class Request, class Callback>
+  static constexpr bool IsSmall() {
+    return sizeof(Asked<Request, Callback>) <= kRoomSize;
   }
 
   // Whose read is being started. A job must keep it, as it changes between the job's calls.
@@ -54,8 +60,10 @@ class Reads {
   FeedOrder& feed_order() { return feed_order_; }
 
  private:
+  static constexpr size_t kRoomSize = 5 * kCacheLineSize - 16;
+
   // Owns a job. One as small as a lookup needs no allocation.
-  class Room {
+  class alignas(kCacheLineSize) Room {
    public:
     Room() : job_(nullptr) {}  // Not defaulted, which would clear the bytes.
     Room(const Room&) = delete;
@@ -78,17 +86,16 @@ class Reads {
    private:
     Job* job_;
     bool is_inside_ = false;
-    alignas(std::max_align_t) std::array<std::byte, 368> bytes_;
+    alignas(std::max_align_t) std::array<std::byte, kRoomSize> bytes_;
   };
 
-  template <class Request, class Callback>
-  class Question final : public Job, public PendingCall {
-   public:
-    Question(Reads& reads, std::string_view key, Request request, Callback done)
-        : PendingCall({3s, 3s}),
-          reads_(reads),
-          done_(std::move(done)),
-          request_(std::move(request)) {
+  template <class Request>
+  class Question : public Job, public PendingCall {
+   protected:
+    using Result = rpc::Result<typename Request::Reply>;
+
+    Question(Reads& reads, std::string_view key, Request&& request)
+        : PendingCall({3s, 3s}), reads_(reads), request_(std::move(request)) {
       key_ = key_bytes_.Copy(key);
       if constexpr (requires { request_.key; }) request_.key = key_;
       // A call at a position is one of many, which its refusal would waste.
@@ -102,21 +109,59 @@ class Reads {
       }
     }
 
-   private:
-    using Result = rpc::Result<typename Request::Reply>;
+    virtual void Report(const Result& result, Link* link) = 0;
 
-    rpc::Caller::CallId Send(rpc::Caller& caller) override {
-      return caller.Call(
-          request_, [this](const Result& result) { OnAnswer(result); }, this, sheddable_);
+   private:
+    static constexpr bool kIsLookup = std::is_same_v<Request, wire::Get>;
+
+    bool Prepare(Link& /*link*/, Needs& needs) override {
+      if constexpr (kIsLookup) {
+        needs = {.kind = Frame::Kind::kLookups,
+                 .size = key_.size() + (request_.presence_only ? 0 : reads_.likely_value_size_)};
+      }
+      return true;
     }
 
-    void OnAnswer(const Result& result) {
+    rpc::Caller::CallId SendBatch(Frame& frame) override {
+      if constexpr (kIsLookup) {
+        return reads_.dispatcher_.SendBatch<Question>(
+            frame, wire::GetBatch{}, [](const Question& question) -> wire::GetBatch::Item {
+              const wire::Get& get = question.request_;
+              return {get.key, get.party.value, get.at, get.unchanged, get.presence_only};
+            });
+      }
+      return 0;
+    }
+
+    rpc::Caller::CallId Send(rpc::Caller& caller, rpc::Sheddable sheddable) override {
+      const auto done = [this](const Result& result) {
+        OnResult(reads_.dispatcher_.Answered(*this, result.code), result);
+      };
+      return caller.Call(request_, done, this, sheddable);
+    }
+
+    void OnAnswer(Link& link, rpc::Code code, std::string_view body) override {
+      if constexpr (kIsLookup) {
+        Result result{.code = code};
+        if (code != rpc::Code::kOk) {
+          result.detail = body;
+        } else if (!Decode(body, result.reply)) {
+          result = {.code = rpc::Code::kLost};
+          link.Note(result.code);
+        }
+        OnResult(link, result);
+      }
+    }
+
+    void OnResult(Link& link, const Result& result) {
       Dispatcher& dispatcher = reads_.dispatcher_;
-      Link& link = dispatcher.Answered(*this, result.code);
       if (!result.ok() && !IsFinal(result.code) && !LostPosition(result.code)) {
         return dispatcher.Retry(*this, result.code, result.detail);
       }
       dispatcher.Finish(*this);
+      if constexpr (kIsLookup) {
+        if (result.reply.value && !request_.presence_only) reads_.NoteValue(*result.reply.value);
+      }
       if constexpr (std::is_same_v<Request, wire::Unpin>) {
         // The attempt in doubt may be what removed the pin.
         if (result.ok() && uncertain_) return End({.reply = {result.reply.bounds, true}}, &link);
@@ -142,20 +187,42 @@ class Reads {
 
     void End(const Result& result, Link* link) {
       const auto self = reads_.Take(*this);
-      done_(result, link);
+      Report(result, link);
     }
 
     Reads& reads_;
-    Callback done_;
     Request request_;
     bool uncertain_ = false;  // An attempt may have taken effect unanswered.
-    KeptBytes<64> key_bytes_;
+    KeptBytes<48> key_bytes_;
   };
+
+  template <class Request, class Callback>
+  class Asked final : public Question<Request> {
+   public:
+    Asked(Reads& reads, std::string_view key, Request&& request, Callback&& done)
+        : Question<Request>(reads, key, std::move(request)), done_(std::move(done)) {}
+
+   private:
+    void Report(const typename Question<Request>::Result& result, Link* link) override {
+      done_(result, link);
+    }
+    void Foresee() override {
+      if constexpr (requires { done_.Foresee(); }) done_.Foresee();
+    }
+
+    Callback done_;
+  };
+
+  // The likely size follows a larger value at once, and smaller ones slowly.
+  void NoteValue(std::string_view value) {
+    likely_value_size_ = std::max(value.size(), likely_value_size_ - likely_value_size_ / 32);
+  }
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
   FreezeGate freeze_gate_;
   FeedOrder feed_order_;
+  size_t likely_value_size_ = 4 * kKiB;  // It limits a batch of lookups.
   Slab<Room> jobs_;
 };
 

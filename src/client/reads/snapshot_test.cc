@@ -225,8 +225,7 @@ TEST_F(SnapshotTest, AnAnswerPastTheLimitSaysToPage) {
   cluster.Next(kScan, 1000, [&, page = 0](const Call& call) mutable {
     Buffer rows;
     wire::EncodeRow(rows, {Key(page), value});
-    call.server->Reply(call.to,
-                       wire::Scan::Reply{rows.view(), {1, 1}, {}, Bounds{Key(++page), ""}});
+    call.Reply(wire::Scan::Reply{rows.view(), {1, 1}, {}, Bounds{Key(++page), ""}});
   });
   for (const Answer* answer :
        {&cluster.Scan({}), &cluster.MultiGet(std::vector<std::string>(64, "k"))}) {

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "client/routing/backoff.h"
 #include "common/base/counter.h"
 
@@ -27,17 +30,9 @@ constexpr Duration kOverdue = 16ms;
 // A call waits for large replies in such steps, and so long in all.
 constexpr Duration kBulkWait = 50ms;
 constexpr Duration kBulkWaitMax = 10min;
-// Calls that are sent so close together are answered in any order.
-constexpr Duration kBatchTime = 100ms;
 constexpr Duration kAdvanceGapMax = 1s;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
-// A lane that is taking a range over turns calls away one by one too, but sooner than this.
-constexpr Duration kExcusedWaitMin = 150ms;
-// So that a batch which is refused again and again comes to an end.
-constexpr uint32_t kExcusedAttemptsMax = 8;
-// It must outlast a tick on a fast link, and be sent twice within kHorizonLag on a slow one.
-constexpr size_t kUnsentSizeMax = kMiB;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
 Counter shed("weir_client_shed_total",
@@ -53,15 +48,13 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Sh
       locator_(loop, seeds, [this](Instant deadline) { ReviewBy(deadline); }),
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }),
-      held_timer_(loop, [this] { SendHeld(); }) {}
+      held_timer_(loop, [this] { SendHeld(); }),
+      close_all_(loop, [this] { CloseAll(); }) {}
 
-bool Dispatcher::Sheds(std::string_view key, size_t refused_count) {
-  closed_loop_.OnIssued(loop_.now(), pending_call_count_ + refused_count);
-  if (!any_overloaded_) return false;
+bool Dispatcher::ShedsUnderOverload(std::string_view key) {
   const Target target = locator_.QuickTarget(key);
-  const auto known = lane_by_link_.find(target.link);
-  if (known == lane_by_link_.end()) return false;
-  InFlight& lane = *known->second;
+  if (target.link == nullptr || target.link->in_flight == nullptr) return false;
+  InFlight& lane = *target.link->in_flight;
   if (!AddsToBacklog(lane, Flows::FlowOf(party_, target.range))) return false;
   const Instant now = loop_.now();
   if (!lane.send_queue.Sheds(now) && (!lane.credit.needed(now) || lane.credit.TrySpend()))
@@ -72,6 +65,7 @@ bool Dispatcher::Sheds(std::string_view key, size_t refused_count) {
 
 void Dispatcher::Start(PendingCall& pending_call) {
   pending_call.party_ = party_;
+  pending_call.may_shed_ &= allows_shedding_;
   pending_call.started_ = clock_;
   pending_call.serial_ = ++last_serial_;
   ++pending_call_count_;
@@ -82,62 +76,14 @@ void Dispatcher::Start(PendingCall& pending_call) {
   const Target target = locator_.QuickTarget(pending_call.key_);
   target.link ? TrySend(pending_call, target)
               : TrySend(pending_call, locator_.PathOf(pending_call.key_));
-  if (pending_call.in_flight_ != nullptr) return;
+  if (pending_call.frame_ != nullptr) return;
   Wait(pending_call);
   locator_.Search();
-}
-
-void Dispatcher::Wait(PendingCall& pending_call) {
-  waiting_.emplace_back(pending_call.serial_, &pending_call);
-}
-
-Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
-  Link& link = *pending_call.link_;
-  InFlight& lane = *pending_call.in_flight_;
-  if (code == Code::kOk && pending_call.waits_for_bulk_ &&
-      pending_call.sent_ < lane.oldest->sent_ + kBatchTime)
-    lane.advanced_at = loop_.now();
-  Credit& credit = lane.credit;
-  if (code == Code::kOk) credit.OnServed();
-  if (code == Code::kOverloaded) credit.OnRefused(loop_.now());
-  // An owner sends these two when it has held a call for too long, which is no progress.
-  if (rpc::IsReply(code) && code != Code::kUncertain && code != Code::kBusy)
-    NoteArrival(pending_call);
-  EndAttempt(pending_call);
-  // Not at once, as Refresh() must find this call in its new state.
-  if (lane.first_held != nullptr) rpc::IsReply(code) ? held_timer_.Within(0ns) : TakeBackHeld(lane);
-  link.Note(code);
-  if (!link.down()) link.line().OnAnswered(AttentiveTime() - pending_call.sent_);
-  return link;
-}
-
-// Calls travel in order, so those before it have arrived too.
-void Dispatcher::NoteArrival(PendingCall& pending_call) {
-  InFlight& lane = *pending_call.in_flight_;
-  while (pending_call.queued_since_) LeaveQueue(*lane.first_queued);
-  lane.queue_moved_at = clock_;
-}
-
-void Dispatcher::ExcuseWait(PendingCall& pending_call) {
-  if (!pending_call.queued_since_ || pending_call.failure_count_ >= kExcusedAttemptsMax) return;
-  const Duration wait = pending_call.in_flight_->queue_moved_at - *pending_call.queued_since_;
-  if (wait < kExcusedWaitMin) return;
-  pending_call.started_ += wait;
-  *pending_call.queued_since_ += wait;
-}
-
-void Dispatcher::LeaveQueue(PendingCall& pending_call) {
-  ExcuseWait(pending_call);
-  pending_call.queued_since_.reset();
-  InFlight& lane = *pending_call.in_flight_;
-  if (lane.first_queued == &pending_call) lane.first_queued = pending_call.newer_;
 }
 
 Duration Dispatcher::AttentiveTime() const {
   return attentive_clock_ + std::min(loop_.now() - last_tick_, kInattentionMax);
 }
-
-void Dispatcher::Finish(PendingCall& /*pending_call*/) { --pending_call_count_; }
 
 void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view detail) {
   retries.Add();
@@ -145,7 +91,8 @@ void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view de
   if (code == Code::kLost || code == Code::kUncertain) pending_call.OnUncertain();
   if (code == Code::kBusy) pending_call.link_->line().OnBusy();
   const bool at_once =
-      pending_call.failure_count_++ == 0 && code != Code::kRetry && code != Code::kBusy;
+      pending_call.failure_count_ == 0 && code != Code::kRetry && code != Code::kBusy;
+  if (pending_call.failure_count_ < UINT8_MAX) ++pending_call.failure_count_;
   pending_call.not_before_ =
       loop_.now() + (at_once ? 0ns : Backoff(clock_ - pending_call.started_));
   Wait(pending_call);
@@ -168,18 +115,19 @@ void Dispatcher::Tick() {
   any_overloaded_ = false;
   for (InFlight& lane : lanes_) {
     Duration held_for{};
-    if (lane.first_held != nullptr) {
-      held_for = attentive_clock_ - lane.first_held->sent_;
+    if (!lane.held.empty()) {
+      held_for = attentive_clock_ - lane.held.front().opened;
       held_timer_.Within(0ns);
     }
     lane.send_queue.Watch(loop_.now(), attentive_clock_, lane.link.caller(), held_for);
     any_overloaded_ |= lane.send_queue.overloaded(loop_.now()) || lane.credit.needed(loop_.now());
-    if (lane.oldest == nullptr) continue;
+    if (lane.oldest() == nullptr) continue;
     // The calls ahead may be ones that were abandoned, whose answers nobody hears of.
     const rpc::Caller& caller = lane.link.caller();
     if (caller.unsent() > 0 && caller.last_heard() + elapsed >= loop_.now())
       lane.queue_moved_at = clock_;
-    if (oldest == nullptr || lane.oldest->serial_ < oldest->serial_) oldest = lane.oldest;
+    PendingCall* first = *std::ranges::find_if(lane.oldest()->calls, std::identity());
+    if (oldest == nullptr || first->serial_ < oldest->serial_) oldest = first;
     may_expire |= clock_ >= lane.expiry;
   }
   if (oldest != nullptr && clock_ - oldest->started_ >= kOverdue) Inquire(*oldest);
@@ -202,6 +150,7 @@ void Dispatcher::Inquire(PendingCall& pending_call) {
 void Dispatcher::Review() {
   last_review_ = loop_.now();
   reviewed_count_ = 0;
+  CloseAll();
   for (InFlight& lane : lanes_) Review(lane);
   // Callbacks add pending calls, which are left for the next review, but finish none except their
   // own.
@@ -214,32 +163,41 @@ void Dispatcher::Review() {
 }
 
 // Abandons the attempts that are out of patience, or that a suspect lane has lost to another.
-void Dispatcher::Review(InFlight& in_flight) {
-  const bool suspect = in_flight.count > 0 && in_flight.link.suspect();
-  if (!suspect && clock_ < in_flight.expiry) return;
-  reviewed_count_ += in_flight.count;
-  in_flight.expiry = Duration::max();
+void Dispatcher::Review(InFlight& lane) {
+  const bool suspect = lane.count > 0 && lane.link.suspect();
+  if (!suspect && clock_ < lane.expiry) return;
+  reviewed_count_ += lane.count;
+  lane.expiry = Duration::max();
   const bool is_arriving =
-      in_flight.link.carries_bulk() || loop_.now() < in_flight.advanced_at + kAdvanceGapMax;
-  for (PendingCall* next = in_flight.oldest; next != nullptr;) {
-    PendingCall& pending_call = *std::exchange(next, next->newer_);
-    ExcuseWait(pending_call);
-    if (pending_call.waits_for_bulk_ && is_arriving) {
-      Duration& total = pending_call.patience_.total;
-      total = std::clamp(clock_ - pending_call.started_ + kBulkWait, total, kBulkWaitMax);
+      lane.link.carries_bulk() || loop_.now() < lane.advanced_at + kAdvanceGapMax;
+  for (std::list<Frame>* frames : {&lane.sent, &lane.held}) {
+    for (auto next = frames->begin(); next != frames->end();) {
+      Frame& frame = *next++;
+      frame.queued_since += ExcuseWait(frame, frame.arrived_count, frame.calls.size());
+      for (PendingCall* pending_call : frame.calls) {
+        if (pending_call != nullptr) ReviewAttempt(*pending_call, suspect, is_arriving);
+      }
+      RetireIfEmpty(frame);
     }
-    const Duration expiry = pending_call.started_ + pending_call.patience_.total;
-    if (clock_ >= expiry) {
-      pending_call.unanswered_ = true;
-      Abandon(pending_call);
-      continue;
-    }
-    in_flight.expiry = std::min(in_flight.expiry, expiry);
-    if (!suspect) continue;
-    Path& path = locator_.PathOf(pending_call.key_);
-    path.link() == &in_flight.link || !path.open() ? locator_.Want(path, pending_call.key_)
-                                                   : Abandon(pending_call);
   }
+}
+
+void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_arriving) {
+  if (pending_call.waits_for_bulk_ && is_arriving) {
+    Duration& total = pending_call.patience_.total;
+    total = std::clamp(clock_ - pending_call.started_ + kBulkWait, total, kBulkWaitMax);
+  }
+  const Duration expiry = pending_call.started_ + pending_call.patience_.total;
+  if (clock_ >= expiry) {
+    pending_call.unanswered_ = true;
+    return Abandon(pending_call);
+  }
+  InFlight& lane = *pending_call.frame_->lane;
+  lane.expiry = std::min(lane.expiry, expiry);
+  if (!suspect) return;
+  Path& path = locator_.PathOf(pending_call.key_);
+  path.link() == &lane.link || !path.open() ? locator_.Want(path, pending_call.key_)
+                                            : Abandon(pending_call);
 }
 
 void Dispatcher::Review(PendingCall& pending_call) {
@@ -259,14 +217,14 @@ void Dispatcher::Review(PendingCall& pending_call) {
     return GiveUp(pending_call, Code::kInvalid, locator_.denial());
   }
   TrySend(pending_call, path);
-  if (pending_call.in_flight_ == nullptr) Wait(pending_call);
+  if (pending_call.frame_ == nullptr) Wait(pending_call);
 }
 
 void Dispatcher::TrySend(PendingCall& pending_call, Path& path) {
   if (!path.open()) return locator_.Want(path, pending_call.key_);
   TrySend(pending_call, {path.link(), path.range()});
   // It may be waiting for some other answer of that lane.
-  if (pending_call.in_flight_ == nullptr && path.link()->suspect())
+  if (pending_call.frame_ == nullptr && path.link()->suspect())
     locator_.Want(path, pending_call.key_);
 }
 
@@ -276,89 +234,15 @@ void Dispatcher::TrySend(PendingCall& pending_call, Target target) {
       &link != pending_call.link_ && pending_call.failure_count_ < kPromptRetriesMax;
   if (!rerouted && loop_.now() < pending_call.not_before_)
     return ReviewBy(pending_call.not_before_);
-  if (!pending_call.Prepare(link)) return;
-  BeginAttempt(pending_call, target);
-  if (!pending_call.held_) pending_call.call_ = pending_call.Send(link.caller());
-}
-
-// Behind a long queue, a write's number would grow stale, and a lost connection would leave it in
-// doubt. But an owner must see how long a sheddable call has waited, and a program that wants no
-// shedding keeps its queue short by itself. A call that is sent again passes later ones.
-bool Dispatcher::MustHold(const InFlight& lane, const PendingCall& pending_call) const {
-  if (lane.first_held != nullptr) return pending_call.serial_ > lane.first_held->serial_;
-  return shedding_ == Shedding::kOn && pending_call.sheddable_ == rpc::Sheddable::kNo &&
-         lane.link.caller().unsent() >= kUnsentSizeMax;
-}
-
-void Dispatcher::SendHeld() {
-  for (InFlight& lane : lanes_) {
-    rpc::Caller& caller = lane.link.caller();
-    while (lane.first_held != nullptr && caller.unsent() < kUnsentSizeMax) {
-      PendingCall& pending_call = *lane.first_held;
-      pending_call.Refresh();
-      Unhold(pending_call);
-      pending_call.call_ = pending_call.Send(caller);
-    }
-  }
-}
-
-void Dispatcher::TakeBackHeld(InFlight& lane) {
-  while (lane.first_held != nullptr) Abandon(*lane.first_held);
-  Wake();
-}
-
-void Dispatcher::Unhold(PendingCall& pending_call) {
-  pending_call.held_ = false;
-  InFlight& lane = *pending_call.in_flight_;
-  if (lane.first_held == &pending_call) lane.first_held = pending_call.newer_;
-}
-
-void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
-  Link& link = *target.link;
-  InFlight*& lane = lane_by_link_[&link];
-  if (lane == nullptr) lane = &lanes_.emplace_back(InFlight{link});
-  pending_call.link_ = &link;
-  pending_call.in_flight_ = lane;
-  pending_call.sent_ = AttentiveTime();
-  pending_call.flow_ = Flows::FlowOf(pending_call.party_, target.range);
-  pending_call.sheddable_ =
-      rpc::Sheddable{pending_call.may_shed_ && AddsToBacklog(*lane, pending_call.flow_)};
-  lane->flows.OnSent(pending_call.flow_);
-  pending_call.held_ = MustHold(*lane, pending_call);
-  PendingCall* const newer = pending_call.newer_ = pending_call.held_ ? nullptr : lane->first_held;
-  pending_call.older_ = std::exchange(newer ? newer->older_ : lane->newest, &pending_call);
-  (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
-  pending_call.queued_since_ = clock_;
-  if (lane->first_queued == newer) lane->first_queued = &pending_call;
-  if (pending_call.held_ && lane->first_held == nullptr) lane->first_held = &pending_call;
-  ++lane->count;
-  ++in_flight_count_;
-  lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
+  PendingCall::Needs needs;
+  if (pending_call.Prepare(link, needs)) BeginAttempt(pending_call, target, needs);
 }
 
 bool Dispatcher::AddsToBacklog(const InFlight& lane, Flows::Flow flow) const {
+  if (shedding_ == Shedding::kOff) return !lane.flows.IsModest(flow);
   const Duration age = closed_loop_.detected() ? kClosedLoopBacklogAge : kBacklogAge;
-  return shedding_ == Shedding::kOn && pending_call_count_ > kModestPendingCallCount &&
-         lane.oldest != nullptr && AttentiveTime() - lane.oldest->sent_ >= age &&
-         !lane.flows.IsModest(flow);
-}
-
-void Dispatcher::EndAttempt(PendingCall& pending_call) {
-  LeaveQueue(pending_call);
-  InFlight& lane = *std::exchange(pending_call.in_flight_, nullptr);
-  (pending_call.older_ ? pending_call.older_->newer_ : lane.oldest) = pending_call.newer_;
-  (pending_call.newer_ ? pending_call.newer_->older_ : lane.newest) = pending_call.older_;
-  if (--lane.count == 0) lane.expiry = Duration::max();
-  --in_flight_count_;
-  lane.flows.OnEnded(pending_call.flow_);
-}
-
-void Dispatcher::Abandon(PendingCall& pending_call) {
-  const bool was_sent = !pending_call.held_;
-  was_sent ? pending_call.link_->Abandon(pending_call.call_) : Unhold(pending_call);
-  EndAttempt(pending_call);
-  if (was_sent) pending_call.OnUncertain();
-  Wait(pending_call);
+  return pending_call_count_ > kModestPendingCallCount && lane.oldest() != nullptr &&
+         AttentiveTime() - lane.oldest()->opened >= age && !lane.flows.IsModest(flow);
 }
 
 void Dispatcher::GiveUp(PendingCall& pending_call, Code code, std::string_view why) {

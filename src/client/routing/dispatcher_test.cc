@@ -123,7 +123,7 @@ TEST_F(SlowBatchTest, PatienceRunsOnceALaterWriteIsAnswered) {
 struct SheddingTest : DispatcherTest {
   SheddingTest() {
     script = [this](const Call& call) {
-      if (free_at > loop.now() + 20ms && call.server->sheddable() == rpc::Sheddable::kYes) {
+      if (free_at > loop.now() + 20ms && call.sheddable) {
         return call.Fail(Code::kOverloaded);
       }
       free_at = std::max(free_at, loop.now()) + 20us;

@@ -6,6 +6,8 @@
 
 namespace weir::client {
 
+struct InFlight;
+
 // The line to one lane, and what is known of that lane's health.
 class Link {
  public:
@@ -59,6 +61,8 @@ class Link {
   void BeginProbe() { ++probe_count_; }
   void EndProbe() { --probe_count_; }
 
+  InFlight* in_flight = nullptr;  // The dispatcher's, once it has sent anything here.
+
  private:
   // Counted from the first Watch() after the call, so the true silence is a little longer.
   static constexpr Duration kSilenceSuspect = 12ms;
@@ -70,9 +74,9 @@ class Link {
   // Whether more of a large reply has come since the last Watch().
   bool NoteBulk();
 
+  bool down_ = false;
   io::Loop& loop_;
   Line line_;
-  bool down_ = false;
   bool owes_abandoned_ = false;
   bool owed_ = false;          // At the last Watch().
   uint64_t answer_count_ = 0;  // At the last Watch().

@@ -30,8 +30,7 @@ struct LateWrites : testing::Test, TestCluster {
     if (call.type != kWrite) return call.Serve();
     last_due = call.due;
     if (!call.withdrawn && (!is_contended || call.due > loop.now())) return call.Serve();
-    if (call.in_doubt)
-      return call.server->Reply(call.to, wire::Write::Reply{wire::kRefusedOutcomes});
+    if (call.in_doubt) return call.Reply(wire::Write::Reply{wire::kRefusedOutcomes});
     call.Fail(Code::kBusy, wire::Write::kOvertaken);
   }
   // The owner answers other calls meanwhile.

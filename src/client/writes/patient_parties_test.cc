@@ -15,7 +15,7 @@ struct PatientPartyTest : testing::Test, TestCluster {
       if (call.value.empty() || loop.now() >= end) return call.Serve();
       if (std::exchange(is_first, false)) return loop.Break("a");
       if (!call.in_doubt) return call.Fail(refusal);
-      call.server->Reply(call.to, wire::Write::Reply{wire::kRefusedOutcomes});
+      call.Reply(wire::Write::Reply{wire::kRefusedOutcomes});
     };
   }
 };

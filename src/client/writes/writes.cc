@@ -1,5 +1,6 @@
 #include "client/writes/writes.h"
 
+#include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/base/hash.h"
 #include "common/base/kept_bytes.h"
@@ -16,52 +17,106 @@ constexpr Duration kProlongationMax = 20s;
 // If they all went again at once, overtaken writes could keep a slow link so full that each came
 // late again.
 constexpr size_t kResentSizeMax = 64 * kKiB;
-// A write that was held gets a new number if its own is older.
+// A write gets a new number before it is sent, if it may and its own is older.
 constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
 constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
-constexpr size_t kInlineSize = 448;
+constexpr size_t kInlineSize = 432;
 constexpr uint64_t kShrinkPeriod = 65536;
 
 Counter unknown_writes("weir_client_unknown_writes_total",
                        "Writes whose outcome was never learnt.");
 
+constexpr Outcome kApplied{.applied = true};
+
+// For a lane that takes no batches, and for a write that is too large for one.
+wire::Write AsSingleCall(wire::WriteBatch batch, const wire::WriteBatch::Item& item) {
+  return {.client = batch.client,
+          .number = item.number,
+          .floor_distance = item.floor_distance,
+          .after_distance = item.after_distance,
+          .operations = item.operations,
+          .party = item.party,
+          .in_doubt = item.in_doubt,
+          .lease_period = batch.lease_period,
+          .deadline = item.deadline,
+          .withdrawn = item.withdrawn,
+          .unreached = std::move(batch.unreached),
+          .overdue_us = {item.overdue_us},
+          .insists = {item.insists}};
+}
+
 }  // namespace
 
-class Writes::Write final : public PendingCall {
+class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
  public:
-  Write(Writes& writes, std::span<const Operation> steps, size_t size, Allowance& allowance,
-        Callback&& done)
+  // Its steps are in the scratch buffer.
+  Write(Writes& writes, std::span<const Operation> steps, Allowance::Share&& share, Completion& to,
+        uint64_t tag)
       : PendingCall({kRefusedPatience, kUncertainPatience}),
         writes_(writes),
-        share_(allowance, size),
-        done_(std::move(done)),
+        share_(std::move(share)),
+        completion_(to),
+        tag_(tag),
         step_count_(steps.size()),
+        puts_(wire::HasPut(steps)),
+        is_long_(writes.origin_ != nullptr && writes.origin_->is_long),
         birth_(writes.origin_ != nullptr ? writes.origin_->birth : lease::Birth()),
         progress_(writes.origin_ != nullptr ? writes.origin_->progress : nullptr),
         began_(writes.loop_.now()),
-        barrier_(writes.BarrierFor(steps)),
-        puts_(wire::HasPut(steps)),
-        is_long_(writes.origin_ != nullptr && writes.origin_->is_long) {
+        barrier_(writes.BarrierFor(steps)) {
     may_shed_ = true;
-    Buffer& scratch = writes.scratch_;
-    scratch.Reserve(size);
-    scratch.Append(steps.front().key);
-    for (const Operation& step : steps) wire::EncodeOperation(scratch, step);
-    const std::string_view bytes = bytes_.Take(scratch);
-    key_ = bytes.substr(0, steps.front().key.size());
-    operations_ = bytes.substr(key_.size());
+    operations_ = bytes_.Take(writes.scratch_);
+    key_ = operations_.substr(wire::KeyOffsetOf(steps.front()), steps.front().key.size());
   }
 
  private:
   friend class Writes;
 
-  bool Prepare(Link& link) override {
-    owner_ = &link;
-    const bool is_dated = TryToDate();
-    if (!uncertain_ && fenced_) return GiveUpSoon();
-    if (!is_dated || (was_late_ && writes_.resent_size_ >= kResentSizeMax) ||
+  // What is known of its attempts. It only rises.
+  enum class Fate : uint8_t {
+    kUnlogged,  // All that have ended were refused.
+    kPassed,    // It or a later write of its chain was acknowledged, so it keeps its number.
+    kInDoubt,   // One may take effect.
+    kUnknown,   // It has ended so, and stays until the floor passes it.
+  };
+  // Whether it may still succeed. It only rises.
+  enum class Outlook : uint8_t {
+    kOpen,
+    kHopeless,  // It was refused for a cause that no waiting mends.
+    kFenced,    // No owner could tell whether it was overtaken.
+    kDenied,    // While in doubt. See `denial_`.
+  };
+  // What the last answer demands of the next attempt.
+  enum class Demand : uint8_t { kNothing, kPredecessor, kNewNumber };
+  // It only rises.
+  enum class Order : uint8_t {
+    kKept,
+    kBroken,  // An attempt was out of order.
+    kShed,    // The next that is ends the write: see ShedRestOfChain().
+  };
+  enum class Timing : uint8_t {
+    kInTime,
+    kBornAnew,  // Another party's request overtook it.
+    kResent,    // And the attempt since then counts in Writes::resent_size_.
+  };
+
+  template <class State>
+  static void Raise(State& state, State least) {
+    state = std::max(state, least);
+  }
+  bool in_doubt() const { return fate_ >= Fate::kInDoubt; }
+  // Its attempts only find out whether an earlier one was logged.
+  bool withdrawn() const { return in_doubt() && outlook_ >= Outlook::kFenced; }
+  bool has_birth() const { return birth_.lease_period != lease::kNoLeasePeriod; }
+  uint64_t chain() const { return group_ + branch_; }
+
+  bool Prepare(Link& link, Needs& needs) override {
+    WEIR_CHECK(fate_ != Fate::kUnknown && timing_ != Timing::kResent);
+    const bool is_dated = TryToDate(link);
+    if (!in_doubt() && outlook_ == Outlook::kFenced) return GiveUpSoon();
+    if (!is_dated || (timing_ == Timing::kBornAnew && writes_.resent_size_ >= kResentSizeMax) ||
         !writes_.FloorHasPassed(barrier_) || (before_ != nullptr && !MayFollow(*before_, link))) {
       Prolong();
       return false;
@@ -73,28 +128,23 @@ class Writes::Write final : public PendingCall {
       Prolong();
       return false;
     }
-    if (stale_ && !TryRenumber()) return false;
+    if (demand_ == Demand::kNewNumber && !TryRenumber()) return false;
     attempt_ = ++writes_.attempt_count_;
+    if (timing_ == Timing::kBornAnew) {
+      timing_ = Timing::kResent;
+      writes_.resent_size_ += operations_.size();
+    }
+    needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_};
     return true;
   }
 
-  void Refresh() override {
-    TryToDate();
-    if (number_ + kNumberAgeMax.count() < writes_.NumberByClock() && FirstUnrefused() == nullptr)
-      writes_.Renumber(*this);
-  }
-
-  uint64_t chain() const { return group_ + branch_; }
-
-  bool has_birth() const { return birth_.lease_period != lease::kNoLeasePeriod; }
-
   // Sets the next attempt's deadline, or fences the write. False if it must wait for either.
-  bool TryToDate() {
+  bool TryToDate(Link& link) {
     if (!has_birth() || withdrawn()) return true;
     Renew();
-    const Deadlines::Verdict verdict = writes_.deadlines_->For(*owner_, birth_, deadline_);
-    fenced_ |= verdict == Deadlines::Verdict::kRefuse;
-    if (verdict == Deadlines::Verdict::kSend || fenced_) return true;
+    const Deadlines::Verdict verdict = writes_.deadlines_->For(link, birth_, deadline_);
+    if (verdict == Deadlines::Verdict::kRefuse) Raise(outlook_, Outlook::kFenced);
+    if (verdict == Deadlines::Verdict::kSend || outlook_ == Outlook::kFenced) return true;
     // With far memory nodes, a reading takes up to a lease's length to be confirmed.
     patience_.waiting = std::clamp(kRefusedPatience + writes_.origin_->lease_periods.length(),
                                    patience_.waiting, patience_.total);
@@ -103,7 +153,7 @@ class Writes::Write final : public PendingCall {
 
   // Has it born anew, as far as it may be. False if it is overdue for good.
   bool Renew() {
-    if (progress_ == nullptr || given_up_) return false;
+    if (progress_ == nullptr) return false;
     const lease::LeasePeriods& lease_periods = writes_.origin_->lease_periods;
     birth_.at = progress_->Renewed(birth_.at);
     return birth_.lease_period == lease_periods.current() &&
@@ -112,24 +162,23 @@ class Writes::Write final : public PendingCall {
 
   // True if it is to be sent again.
   bool OnLate() {
-    was_late_ = Renew();
-    hopeless_ |= !was_late_;
-    if (was_late_) patience_.waiting = patience_.total;
-    return was_late_;
+    const bool is_born_anew = Renew();
+    timing_ = is_born_anew ? Timing::kBornAnew : Timing::kInTime;
+    is_born_anew ? void(patience_.waiting = patience_.total) : Raise(outlook_, Outlook::kHopeless);
+    return is_born_anew;
   }
 
   void UncountResent() {
-    if (!std::exchange(is_resent_, false)) return;
+    if (timing_ != Timing::kResent) return;
+    timing_ = Timing::kBornAnew;
     writes_.resent_size_ -= operations_.size();
     writes_.dispatcher_.Wake();
   }
 
-  bool withdrawn() const { return uncertain_ && (fenced_ || denial_ != nullptr); }
-
   // Whether it would rather wait for a busy owner than be refused.
   bool IsPatient() const {
     const Instant now = writes_.loop_.now();
-    return !hopeless_ && !withdrawn() && patience_.waiting != 0ns &&
+    return outlook_ == Outlook::kOpen && patience_.waiting != 0ns &&
            now - began_ < kProlongationMax && writes_.patient_parties_.Contains(party_, now);
   }
 
@@ -137,7 +186,7 @@ class Writes::Write final : public PendingCall {
   bool Prolong() {
     if (!IsPatient()) return false;
     const Duration age = writes_.loop_.now() - began_;
-    patience_ = {age + (uncertain_ ? kUncertainPatience : kRefusedPatience),
+    patience_ = {age + (in_doubt() ? kUncertainPatience : kRefusedPatience),
                  age + kUncertainPatience};
     put_off_ = true;
     return true;
@@ -151,185 +200,223 @@ class Writes::Write final : public PendingCall {
 
   // Sending sooner would be safe, but would only earn a kOutOfOrder.
   bool MayFollow(const Write& before, const Link& link) const {
-    if (out_of_order_ && before.number_ == sent_after_ && before.attempt_ < attempt_) return false;
-    return before.in_flight_to() == &link || before.given_up_;
+    if (demand_ == Demand::kPredecessor && before.number_ == sent_after_ &&
+        before.attempt_ < attempt_) {
+      return false;
+    }
+    return before.in_flight_to() == &link || before.fate_ == Fate::kUnknown;
   }
 
   // The whole rest of the chain must get new numbers with this write, so all of it must have been
   // refused.
   const Write* FirstUnrefused() const {
     for (const Write* write = this; write != nullptr; write = write->behind_) {
-      if (write->uncertain_ || write->overtaken_ || write->is_on_its_way()) return write;
+      if (write->fate_ != Fate::kUnlogged || write->is_on_its_way()) return write;
     }
     return nullptr;
   }
 
   bool TryRenumber() {
     if (const Write* write = FirstUnrefused())
-      return (write->uncertain_ || write->overtaken_) && GiveUpSoon();
+      return write->fate_ != Fate::kUnlogged && GiveUpSoon();
     writes_.Renumber(*this);
     return true;
   }
 
-  rpc::Caller::CallId Send(rpc::Caller& caller) override {
-    sent_after_ = before_ != nullptr ? before_->number_ : number_;
-    out_of_order_ = false;
-    is_resent_ = was_late_;
-    if (is_resent_) writes_.resent_size_ += operations_.size();
-    const bool insists = is_long_ || (step_count_ > 1 && IsPatient());
-    return caller.Call(
-        wire::Write{.client = writes_.client_,
-                    .number = number_,
-                    .floor_distance = number_ - writes_.lowest_->number_,
-                    .after_distance = number_ - sent_after_,
-                    .operations = operations_,
-                    .party = party_,
-                    // The owner would log a refusal, after which it cannot be sent again.
-                    .in_doubt = uncertain_ && !IsPatient(),
-                    .lease_period = birth_.lease_period,
-                    .deadline = deadline_.time,
-                    .withdrawn = withdrawn(),
-                    .unreached = has_birth() ? writes_.deadlines_->UnreachedIn(birth_.lease_period)
-                                             : std::vector<std::string>(),
-                    .overdue_us = {deadline_.overdue_us},
-                    .insists = {insists}},
-        [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
+  // All before the first is encoded, since a write renumbers others too.
+  void Refresh(Frame& frame) override {
+    Link& link = *in_flight_to();
+    // The deadlines were for attempts that leave in the same turn, on the same connection.
+    const bool needs_dates = frame.stage == Frame::Stage::kHeld || !link.caller().connected();
+    writes_.ReadClock();
+    for (PendingCall* pending_call : frame.calls) {
+      Write& write = *static_cast<Write*>(pending_call);
+      if (needs_dates) write.TryToDate(link);
+      if (write.number_ + kNumberAgeMax.count() < writes_.NumberByClock() &&
+          write.FirstUnrefused() == nullptr) {
+        writes_.Renumber(write);
+      }
+    }
   }
 
-  void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
+  rpc::Caller::CallId SendBatch(Frame& frame) override {
+    return writes_.dispatcher_.SendBatch<Write>(frame, Header(),
+                                                [](Write& write) { return write.Attempt(); });
+  }
+
+  rpc::Caller::CallId Send(rpc::Caller& caller, rpc::Sheddable sheddable) override {
+    const auto done = [this](const rpc::Result<wire::Write::Reply>& result) {
+      OnAnswer(writes_.dispatcher_.Answered(*this, result.code), result.code,
+               result.ok() ? result.reply.outcomes : result.detail);
+    };
+    return caller.Call(AsSingleCall(Header(), Attempt()), done, this, sheddable);
+  }
+
+  wire::WriteBatch Header() const {
+    wire::WriteBatch batch{.client = writes_.client_, .lease_period = birth_.lease_period};
+    if (has_birth()) batch.unreached = writes_.deadlines_->UnreachedIn(birth_.lease_period);
+    return batch;
+  }
+
+  wire::WriteBatch::Item Attempt() {
+    sent_after_ = before_ != nullptr ? before_->number_ : number_;
+    demand_ = Demand::kNothing;
+    return {.number = number_,
+            .floor_distance = number_ - writes_.lowest_->number_,
+            .after_distance = number_ - sent_after_,
+            .operations = operations_,
+            .party = party_,
+            .deadline = deadline_.time,
+            .overdue_us = deadline_.overdue_us,
+            // The owner would log a refusal, after which it cannot be sent again.
+            .in_doubt = in_doubt() && !IsPatient(),
+            .withdrawn = withdrawn(),
+            .insists = is_long_ || (step_count_ > 1 && IsPatient())};
+  }
+
+  void Foresee() override {
+    completion_.Foresee(tag_);
     if (behind_ == nullptr) writes_.chain_ends_.prefetch(chain());
+  }
+
+  void OnAnswer(Link& link, Code code, std::string_view body) override {
     UncountResent();
-    Code code = result.code;
-    const bool refused_for_good = result.ok() && result.reply.outcomes == wire::kRefusedOutcomes;
-    std::optional<Status> status;
-    if (result.ok() && !refused_for_good) {
-      const bool is_plain =
-          result.reply.outcomes.empty() && std::holds_alternative<WriteCallback>(done_);
-      status = is_plain
-                   ? Status{}
-                   : wire::DecodeOutcomes(result.reply.outcomes, step_count_, writes_.outcomes_);
-      if (!status) code = Code::kLost;
+    if (code != Code::kOk) return OnFailure(link, code, body);
+    if (body == wire::kRefusedOutcomes) return EndAsRefused();
+    if (body.empty() && step_count_ == 1) return EndAsLogged({}, {&kApplied, 1});
+    if (const auto status = wire::DecodeOutcomes(body, step_count_, writes_.outcomes_))
+      return EndAsLogged(*status, writes_.outcomes_);
+    link.Note(Code::kLost);
+    OnFailure(link, Code::kLost, {});
+  }
+
+  void OnFailure(Link& link, Code code, std::string_view detail) {
+    if (code == Code::kStaleNumber ? in_doubt() : IsFinal(code) && code != Code::kBusy)
+      Raise(outlook_, Outlook::kHopeless);
+    if (code == Code::kDenied && in_doubt()) {
+      outlook_ = Outlook::kDenied;
+      denial_ = std::make_unique<std::string>(detail);
     }
-    Dispatcher& dispatcher = writes_.dispatcher_;
-    Link& link = dispatcher.Answered(*this, code);
-    if (code == Code::kOk) {
-      dispatcher.Finish(*this);
-      overtaken_ = true;
-      return status ? End(*status, writes_.outcomes_) : EndAsRefused();
-    }
-    if (code == Code::kDenied && uncertain_) denial_ = std::make_unique<std::string>(result.detail);
-    hopeless_ |= code == Code::kStaleNumber ? uncertain_ : IsFinal(code) && code != Code::kBusy;
-    const bool is_late = code == Code::kBusy && result.detail == wire::Write::kOvertaken;
+    const bool is_late = code == Code::kBusy && detail == wire::Write::kOvertaken;
     // The lane may have another clock by now, or its last reading may have been slow.
     if (has_birth() && (is_late || code == Code::kRetry)) writes_.deadlines_->Probe(link);
-    if (code == Code::kElsewhere) owner_ = nullptr;
     const bool is_born_anew = is_late && OnLate();
-    const bool waits = Prolong() || uncertain_ || is_born_anew;
-    if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
-      if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
+    const bool waits = Prolong() || in_doubt() || is_born_anew;
+    if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && order_ == Order::kShed))) {
+      if (code == Code::kOverloaded || (code == Code::kBusy && order_ != Order::kKept))
         ShedRestOfChain();
-      dispatcher.Finish(*this);
-      return End(ToStatus(code, IsFinal(code) ? result.detail : ""));
+      writes_.dispatcher_.Finish(*this);
+      return End(ToStatus(code, IsFinal(code) ? detail : ""));
     }
-    if (code == Code::kOutOfOrder) out_of_order_ = was_out_of_order_ = true;
+    if (code == Code::kOutOfOrder) {
+      demand_ = Demand::kPredecessor;
+      Raise(order_, Order::kBroken);
+    }
     if (code == Code::kStaleNumber) {
-      writes_.RaiseNumbersPast(result.detail);
-      stale_ = !uncertain_;
+      writes_.RaiseNumbersPast(detail);
+      if (!in_doubt()) demand_ = Demand::kNewNumber;
     }
-    dispatcher.Retry(*this, code, result.detail);
+    writes_.dispatcher_.Retry(*this, code, detail);
   }
 
   // A busy owner refuses only a chain's first write as kBusy, and the rest as kOutOfOrder. Once
   // that has happened twice, resending the rest for each further refusal would add to the overload.
   // An erasure, or another party's write, may well be let in.
   void ShedRestOfChain() {
-    for (Write* write = behind_; write != nullptr && !write->shed_; write = write->behind_) {
+    for (Write* write = behind_; write != nullptr && write->order_ != Order::kShed;
+         write = write->behind_) {
       if (write->party_ != party_ || (puts_ && !write->puts_)) return;
-      write->shed_ = true;
+      write->order_ = Order::kShed;
     }
   }
 
+  void OnTakenBack() override { UncountResent(); }
+
   void OnUncertain() override {
     UncountResent();
-    uncertain_ = true;
+    Raise(fate_, Fate::kInDoubt);
     may_shed_ = false;  // That would settle nothing.
     patience_.waiting = patience_.total;
   }
 
   void OnGivenUp(Code code, std::string_view why) override {
-    if (!uncertain_) return End(ToStatus(code, fenced_ ? kFenced : why));
+    if (!in_doubt()) return End(ToStatus(code, outlook_ == Outlook::kFenced ? kFenced : why));
     unknown_writes.Add();
-    given_up_ = true;
+    fate_ = Fate::kUnknown;
     writes_.NoteUnknown(*this);
     End({Status::Code::kUnknown, why});
   }
 
+  // The log has its refusal.
   void EndAsRefused() {
     const std::unique_ptr<std::string> denial = std::move(denial_);
-    End(denial ? ToStatus(Code::kDenied, *denial) : ToStatus(Code::kBusy, fenced_ ? kFenced : ""));
+    EndAsLogged(denial ? ToStatus(Code::kDenied, *denial)
+                       : ToStatus(Code::kBusy, outlook_ == Outlook::kFenced ? kFenced : ""));
+  }
+
+  void EndAsLogged(Status status, std::span<const Outcome> outcomes = {}) {
+    writes_.dispatcher_.Finish(*this);
+    Raise(fate_, Fate::kPassed);
+    End(status, outcomes);
   }
 
   // May destroy this write.
   void End(Status status, std::span<const Outcome> outcomes = {}) {
-    Callback done = std::move(done_);
+    Completion& completion = completion_;
+    const uint64_t tag = tag_;
     Writes& writes = writes_;
     share_.Return();
-    if (given_up_) {
+    if (fate_ == Fate::kUnknown) {
       bytes_.Drop();
-      operations_ = {};
+      key_ = operations_ = {};
       writes.dispatcher_.Wake();
     } else {
       writes.Remove(*this);
     }
     writes.AdvanceFloor();
-    Run(done, status, outcomes);
+    completion.OnWritten(tag, status, outcomes);
   }
 
   Writes& writes_;
   Allowance::Share share_;
-  Callback done_;
-  std::string_view operations_;
-  uint32_t step_count_;
+  Completion& completion_;
+  uint64_t tag_;
   Slab<Write>::Index place_ = 0;
-  lease::Birth birth_;
-  const lease::Progress* progress_;
-  Instant began_;
-  uint64_t barrier_;
+  uint32_t step_count_;
+
+  Fate fate_ = Fate::kUnlogged;
+  Outlook outlook_ = Outlook::kOpen;
+  Demand demand_ = Demand::kNothing;
+  Order order_ = Order::kKept;
+  Timing timing_ = Timing::kInTime;
+  bool put_off_ = false;  // It was prolonged since its last attempt.
+  const bool puts_;
+  const bool is_long_;
+
   // Its neighbours by number, among all unresolved writes.
   Write* lower_ = nullptr;
   Write* higher_ = nullptr;
   uint64_t number_ = 0;
   uint64_t group_ = 0;
-  Fork::Serial issue_ = 0;
   Fork::Branch branch_ = 0;
   // And in its chain.
   Write* before_ = nullptr;
   Write* behind_ = nullptr;
+  Fork::Serial issue_ = 0;
 
+  lease::Birth birth_;
+  const lease::Progress* progress_;
+  Instant began_;
+  uint64_t barrier_;
   // Of the last attempt: its place among all of this client's, and the number that it followed.
   uint64_t attempt_ = 0;
   uint64_t sent_after_ = 0;
   Deadlines::Deadline deadline_;
-  Link* owner_ = nullptr;  // Null while it is sought.
-  bool out_of_order_ = false;
-  bool is_resent_ = false;  // It counts in Writes::resent_size_.
-
-  bool puts_;
-  bool is_long_;
-  bool fenced_ = false;    // No owner could tell whether it was overtaken.
-  bool was_late_ = false;  // Another party's request overtook it, and it was born anew.
-  bool was_out_of_order_ = false;
-  bool shed_ = false;       // See ShedRestOfChain().
-  bool put_off_ = false;    // It was prolonged since its last attempt.
-  bool hopeless_ = false;   // It was refused for a cause that no waiting mends.
-  bool stale_ = false;      // It needs a new number, and may have one.
-  bool uncertain_ = false;  // Some attempt may take effect.
-  bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
-  bool given_up_ = false;   // It ended as kUnknown, and stays until the floor passes it.
-  // Why an attempt was denied while an earlier one was in doubt. The write is then withdrawn.
+  // Why an attempt was denied while an earlier one was in doubt.
   std::unique_ptr<std::string> denial_;
 
-  KeptBytes<kInlineSize> bytes_;  // The first key, then the encoded steps.
+  std::string_view operations_;
+  KeptBytes<kInlineSize> bytes_;
 };
 
 Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin)
@@ -345,26 +432,26 @@ Writes::~Writes() = default;
 size_t Writes::SizeOf(std::span<const Operation> steps) {
   // Covers a step's tags and lengths, and the room that the encoder asks for ahead.
   constexpr size_t kStepOverhead = 13 + kVarintSizeMax;
-  size_t size = steps.front().key.size();
+  size_t size = 0;
   for (const Operation& step : steps) {
     size += kStepOverhead + step.key.size() + step.value.size() + step.expected.size();
   }
   return size;
 }
 
-void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
-                   Callback&& done) {
+void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
+                   uint64_t tag) {
   // Parties share a chain, as a client that gave a write up may be back as another party.
   const uint64_t group = Hash(GroupOf(steps.front().key));
   // After a burst the table would stay too sparse for the cache.
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
     chain_ends_.rehash(0);
   }
-  if (const auto found = chain_ends_.find(group); found != chain_ends_.end()) {
-    PrefetchLine(found->second);
-    PrefetchFromTo(&found->second->number_, &found->second->attempt_);
-  }
-  const auto place = unresolved_.Add(*this, steps, size, allowance, std::move(done));
+  chain_ends_.prefetch(group);
+  if (wall_time_turn_ != loop_.now()) ReadClock();
+  scratch_.Reserve(share.size());
+  for (const Operation& step : steps) wire::EncodeOperation(scratch_, step);
+  const auto place = unresolved_.Add(*this, steps, std::move(share), to, tag);
   Write& write = unresolved_[place];
   write.place_ = place;
   Number(write);
@@ -412,13 +499,8 @@ void Writes::LeaveFork(const Write& write) {
   if (std::exchange(any_awaits_branch_, false)) dispatcher_.Wake();
 }
 
-void Writes::Run(Callback& done, Status status, std::span<const Outcome> outcomes) {
-  std::visit(Overloaded{[&](WriteCallback& callback) { callback(status); },
-                        [&](TransactionCallback& callback) { callback(status, outcomes); }},
-             done);
-}
-
 void Writes::NoteUnknown(const Write& write) {
+  ++unknown_count_;
   last_unknown_ = std::max(last_unknown_, write.number_);
   std::vector<Operation> steps;
   if (write.step_count_ > 1 || !wire::DecodeOperations(write.operations_, steps) ||
@@ -445,6 +527,11 @@ bool Writes::FloorHasPassed(uint64_t number) const {
   return number == 0 || lowest_ == nullptr || lowest_->number_ > number;
 }
 
+void Writes::ReadClock() {
+  wall_time_ = loop_.WallTime();
+  wall_time_turn_ = loop_.now();
+}
+
 void Writes::Number(Write& write) {
   write.number_ = last_number_ = std::max(last_number_ + 1, NumberByClock());
   write.higher_ = nullptr;
@@ -465,15 +552,17 @@ void Writes::RaiseNumbersPast(std::string_view stale_detail) {
   // A floor that no clock reads trails none, and may lie just under the highest number admitted.
   const Duration lag = floor <= uint64_t{INT64_MAX} ? wire::Write::kHorizonLag : 0ns;
   const uint64_t owners_time = floor + lag.count();
-  const uint64_t own_time = loop_.WallTime();
-  if (owners_time > own_time) clock_offset_ = std::max(clock_offset_, owners_time - own_time);
+  ReadClock();
+  if (owners_time > wall_time_) clock_offset_ = std::max(clock_offset_, owners_time - wall_time_);
 }
 
 void Writes::Renumber(Write& first) {
+  ReadClock();
   for (Write* write = &first; write != nullptr; write = write->behind_) {
+    WEIR_CHECK(write->fate_ == Write::Fate::kUnlogged && !write->is_on_its_way());
     Unlist(*write);
     Number(*write);
-    write->stale_ = false;
+    if (write->demand_ == Write::Demand::kNewNumber) write->demand_ = Write::Demand::kNothing;
   }
   AdvanceFloor();
 }
@@ -481,7 +570,8 @@ void Writes::Renumber(Write& first) {
 void Writes::Remove(Write& write) {
   if (write.before_ != nullptr) {
     write.before_->behind_ = write.behind_;
-    write.before_->overtaken_ |= write.overtaken_;
+    if (write.fate_ != Write::Fate::kUnlogged)
+      Write::Raise(write.before_->fate_, Write::Fate::kPassed);
     dispatcher_.WakeFor(*write.before_);
   }
   if (write.behind_ != nullptr) {
@@ -498,7 +588,8 @@ void Writes::Remove(Write& write) {
 }
 
 void Writes::AdvanceFloor() {
-  while (lowest_ != nullptr && lowest_->given_up_) Remove(*lowest_);
+  for (; unknown_count_ > 0 && lowest_->fate_ == Write::Fate::kUnknown; --unknown_count_)
+    Remove(*lowest_);
 }
 
 }  // namespace weir::client

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <variant>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "client/allowance.h"
 #include "client/routing/dispatcher.h"
@@ -32,16 +34,13 @@ namespace weir::client {
 // 6. A write is born anew by its connection's lease::Progress.
 class Writes {
  public:
-  using Callback = std::variant<WriteCallback, TransactionCallback>;
-
   Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin);
   ~Writes();
 
-  // Requires steps that passed wire::Validate(), and `size` from SizeOf().
-  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback&& done);
+  // Requires steps that passed wire::Validate(), and a share of their SizeOf().
+  void Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
+             uint64_t tag);
   static size_t SizeOf(std::span<const Operation> steps);
-
-  static void Run(Callback& done, Status status, std::span<const Outcome> outcomes = {});
 
   PatientParties& patient_parties() { return patient_parties_; }
 
@@ -58,7 +57,8 @@ class Writes {
   bool EndsWithLoad(uint64_t chain) const;
   bool AwaitsOtherBranch(const Write& write);
   void LeaveFork(const Write& write);
-  uint64_t NumberByClock() const { return loop_.WallTime() + clock_offset_; }
+  void ReadClock();
+  uint64_t NumberByClock() const { return wall_time_ + clock_offset_; }
   void Number(Write& write);
   void Unlist(Write& write);
   void Renumber(Write& first);
@@ -73,6 +73,8 @@ class Writes {
   PatientParties patient_parties_;
   size_t resent_size_ = 0;  // Of the attempts in flight at writes that have been overtaken.
   uint64_t last_number_ = 0;
+  uint64_t wall_time_ = 0;  // Read once a turn, and once more for each frame.
+  Instant wall_time_turn_ = Instant::min();
   uint64_t clock_offset_ = 0;
   uint64_t started_count_ = 0;
   uint64_t attempt_count_ = 0;
@@ -80,6 +82,7 @@ class Writes {
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
   Write* lowest_ = nullptr;
   Write* highest_ = nullptr;
+  size_t unknown_count_ = 0;  // Of those that have ended as unknown.
   // The end of each chain, by its group's hash plus its branch. A collision only makes a write
   // wait.
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;

@@ -87,7 +87,7 @@ TEST_F(WritesTest, AWriteInDoubtThatIsDeniedIsWithdrawn) {
   for (const bool was_applied : {false, true}) {
     script = [was_applied, first = true](const Call& call) mutable {
       const wire::Write::Reply logged{was_applied ? "" : wire::kRefusedOutcomes};
-      if (call.withdrawn) return call.server->Reply(call.to, logged);
+      if (call.withdrawn) return call.Reply(logged);
       call.Fail(std::exchange(first, false) ? Code::kUncertain : Code::kDenied, "not yours");
     };
     const Answer& answer = Put("k", "1");
@@ -238,8 +238,7 @@ TEST_F(WritesTest, OutcomesAreReportedAndAMalformedOneIsAskedForAgain) {
   Next(kWrite, 2, [&](const Call& call) {
     Buffer outcomes;
     wire::EncodeOutcome(outcomes, {.was_present = true, .old_value = "old"});
-    call.server->Reply(call.to,
-                       wire::Write::Reply{outcomes.view().substr(0, ++count == 1 ? 4 : 99)});
+    call.Reply(wire::Write::Reply{outcomes.view().substr(0, ++count == 1 ? 4 : 99)});
   });
   const Operation read{.key = "k", .report = Operation::Report::kValue};
   std::string seen;

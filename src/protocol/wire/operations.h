@@ -14,6 +14,11 @@
 namespace weir::wire {
 
 void EncodeOperation(Buffer& out, const Operation& step);
+// Where the step's key begins in those bytes.
+inline size_t KeyOffsetOf(const Operation& step) {
+  static_assert(kKeySizeMax < 1 << 14);
+  return step.key.size() < 1 << 7 ? 4 : 5;
+}
 // It fails with `count_max` operations if there are more.
 [[nodiscard]] bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations,
                                     size_t count_max = SIZE_MAX);
