@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kStopPatience = 16s;
 // A connection may keep an eighth of this without being counted.
 constexpr uint64_t kMemoryPerConnection = 8 * io::BufferBudget::kUnit;
+// Small commands then leave half of the store's allowance to modest connections and large commands.
+constexpr size_t kMemoryPerCommand = 8 * kKiB;
 constexpr const char* kTlsDemand =
     "-ERR this port needs TLS, as with redis-cli --tls --cacert FILE\r\n";
 constexpr const char* kNoRoom = "-ERR max number of clients reached\r\n";
@@ -65,12 +67,10 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.store_has_user = !credentials_.user.empty();
   options.connection_count_max = std::min(resp::ConnectionCountMax(), budgets_.connection_count);
   options.held_size_max = budgets_.connections;
+  options.in_flight_count_max = budgets_.operations / kMemoryPerCommand;
   options.origin = lane.origin.get();
   options.patient_parties = &lane.router->patient_parties();
   options.store_for_large_reads = lane.large_reads_router.get();
-  options.read_at = [](const Store& store) -> const wire::Stamp& {
-    return static_cast<const client::Router&>(store).read_at();
-  };
   options.routes = &lane.router->locator().routes();
   options.cursors = &cursors_;
   options.clients = common_.clients;

@@ -63,13 +63,17 @@ struct OverloadTest : testing::Test {
     for (; length > 0ms; length -= 1ms) {
       for (PacedClient& client : clients) client.Send(rig.loop.now(), pace);
       for (int i = 0; i < turns_per_ms; ++i) rig.Turn(1000us / turns_per_ms);
-      for (size_t i = 0; i < 2 * capacity && rig.store.pending_count() > 0; ++i) rig.store.Step(0);
+      for (size_t i = 0; i < 2 * capacity; ++i) {
+        rig.store.Shed(owners_overload, rig.loop.now());
+        if (rig.store.pending_count() > 0) rig.store.Step(0);
+      }
       for (PacedClient& client : clients) client.Read(rig.loop.now());
       rig.store.data.clear();
     }
   }
 
   Rig rig;
+  rpc::Overload owners_overload;
   int turns_per_ms = 8;
   std::deque<PacedClient> clients;
 };
@@ -170,6 +174,50 @@ TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
   Run(1s, kCapacity / 2);
   EXPECT_EQ(client.tally.refused, 0);
   EXPECT_LT(client.due.size(), 2 * kCapacity);
+}
+
+TEST_F(OverloadTest, AStoreThatHasBecomeSlowerCarriesAsMuchAsBefore) {
+  PacedClient& client = Add({kSet, kGet});
+  const auto run_at_distance = [&](Duration length, size_t round_trip_ms) {
+    client.tally = {};
+    std::deque<size_t> sent_counts;
+    for (size_t counted = 0; length > 0ms; length -= 1ms) {
+      client.Send(rig.loop.now(), kCapacity);
+      for (int i = 0; i < 4; ++i) rig.Turn(250us);
+      sent_counts.push_back(rig.store.pending_count() - counted);
+      counted = rig.store.pending_count();
+      for (; sent_counts.size() > round_trip_ms; sent_counts.pop_front()) {
+        for (size_t i = 0; i < 2 * sent_counts.front(); ++i) rig.store.Step(0);
+        counted -= sent_counts.front();
+      }
+      client.Read(rig.loop.now());
+    }
+    rig.store.AnswerAll();
+  };
+  run_at_distance(100ms, 1);
+  run_at_distance(1500ms, 80);
+  EXPECT_GT(client.tally.refused, 0);
+  run_at_distance(1500ms, 25);
+  run_at_distance(500ms, 25);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LE(client.tally.worst, 40ms);
+}
+
+TEST_F(OverloadTest, AStuckOwnerHoldsUpNoOtherConnection) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(100ms, kCapacity);
+  rig.Settle();
+  for (int connection = 0; connection < 10; ++connection) {
+    Peer& stuck = rig.Connect();
+    stuck.unsent.Append("CLIENT BULK OFF\n");
+    for (int i = 0; i < 4000; ++i) stuck.unsent.Append(fmt::format("SET stuck{} v\n", i));
+  }
+  for (int i = 0; i < 100; ++i) rig.Turn();
+  const size_t stuck_count = rig.store.pending_count();
+  ASSERT_EQ(stuck_count, 40'000);
+  client.Send(rig.loop.now(), 400);
+  for (int i = 0; i < 4; ++i) rig.Turn();
+  EXPECT_EQ(rig.store.pending_count(), stuck_count + 400);
 }
 
 TEST_F(OverloadTest, AFewSlowAnswersAreNoOverload) {

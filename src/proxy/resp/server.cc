@@ -24,7 +24,7 @@ std::atomic<size_t> connection_count = 0;
 
 class ConnectionSet final : public Server {
  public:
-  ConnectionSet(io::Loop& loop, Store& store, Options options)
+  ConnectionSet(io::Loop& loop, client::Submitter& store, Options options)
       : shared_{loop, store, std::move(options)} {}
 
   void Accept(std::unique_ptr<io::Stream> stream) override {
@@ -89,7 +89,7 @@ size_t ConnectionCount() { return connection_count; }
 
 uint64_t AcceptedTotal() { return accepted_total.value(); }
 
-std::unique_ptr<Server> Server::Create(io::Loop& loop, Store& store, Options options) {
+std::unique_ptr<Server> Server::Create(io::Loop& loop, client::Submitter& store, Options options) {
   return std::make_unique<ConnectionSet>(loop, store, std::move(options));
 }
 

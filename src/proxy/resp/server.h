@@ -49,15 +49,15 @@ struct Options {
   size_t connection_count_max = ConnectionCountMax();
   // What one server's connections may keep in all: see io::BufferBudget.
   size_t held_size_max = io::BufferBudget::kSizeMax;
+  // Once the store has so many of their commands, only modest connections begin more.
+  size_t in_flight_count_max = 65'536;
   // The store's. With it, a write is begun only if it was sent in the current lease period.
   lease::Origin* origin = nullptr;
   // The store's too. With it, a bulk load's writes wait for a busy owner.
   client::PatientParties* patient_parties = nullptr;
   // Another way to the same data, with connections of its own, for reads that are likely to be
   // large. Writes and small reads then do not queue behind them. It must end when the store does.
-  Store* store_for_large_reads = nullptr;
-  // See client::Router::read_at(). With it, the GETs of a key need not wait for one another.
-  const wire::Stamp& (*read_at)(const Store&) = nullptr;
+  client::Submitter* store_for_large_reads = nullptr;
   // The ranges that the store knows of. A DELRANGE goes to all of those at once.
   const RouteMap* routes = nullptr;
   CursorExchange* cursors = nullptr;
@@ -74,7 +74,7 @@ struct Options {
 // The store must be destroyed, or never be driven again, before the server is.
 class Server {
  public:
-  static std::unique_ptr<Server> Create(io::Loop& loop, Store& store, Options options);
+  static std::unique_ptr<Server> Create(io::Loop& loop, client::Submitter& store, Options options);
   virtual ~Server() = default;
 
   virtual void Accept(std::unique_ptr<io::Stream> stream) = 0;

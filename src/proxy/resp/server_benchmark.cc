@@ -10,18 +10,20 @@ namespace {
 
 class InstantStore : public FakeStore {
  public:
-  void Put(std::string_view /*key*/, std::string_view /*value*/, WriteCallback done) override {
-    writes_.push_back(std::move(done));
+  void Write(std::span<const Operation> /*steps*/, client::Completion& to, uint64_t tag) override {
+    writes_.emplace_back(&to, tag);
   }
-  void Get(std::string_view /*key*/, GetCallback done) override {
-    reads_.push_back(std::move(done));
+  void Read(std::string_view /*key*/, bool /*presence_only*/, client::Completion& to,
+            uint64_t tag) override {
+    reads_.emplace_back(&to, tag);
   }
 
   // One round trip, in which reads are the quicker. False if nothing was asked.
   bool Answer() {
     const bool asked = !reads_.empty() || !writes_.empty();
-    for (const GetCallback& done : reads_) done({}, value);
-    for (const WriteCallback& done : writes_) done({});
+    const Outcome applied{.applied = true};
+    for (const auto& [to, tag] : reads_) to->OnRead(tag, {}, value, {});
+    for (const auto& [to, tag] : writes_) to->OnWritten(tag, {}, {&applied, 1});
     reads_.clear();
     writes_.clear();
     return asked;
@@ -30,8 +32,8 @@ class InstantStore : public FakeStore {
   const std::string value = std::string(300, 'v');
 
  private:
-  std::vector<WriteCallback> writes_;
-  std::vector<GetCallback> reads_;
+  std::vector<std::pair<client::Completion*, uint64_t>> writes_;
+  std::vector<std::pair<client::Completion*, uint64_t>> reads_;
 };
 
 // Each connection sends GET and SET in turn, `depth` commands at a time.

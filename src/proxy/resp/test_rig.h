@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/reads/snapshot_id.h"
+#include "common/rpc/overload.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
 #include "proxy/resp/server.h"
@@ -98,7 +99,7 @@ class FakeStream : public io::Stream {
 
 // Each operation takes effect at one step and is answered at a later one, in any order that
 // Store allows.
-class FakeStore : public Store {
+class FakeStore : public client::Submitter {
  public:
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
     const Operation step = {Operation::Kind::kPut, key, value};
@@ -117,6 +118,11 @@ class FakeStore : public Store {
     MultiGet({&key, 1}, [done](Status status, std::span<const Value> values) {
       done(status, status.ok() ? values[0] : std::nullopt);
     });
+  }
+  void Read(std::string_view key, bool /*presence_only*/, client::Completion& to,
+            uint64_t tag) override {
+    Get(key,
+        [this, &to, tag](Status status, Value value) { to.OnRead(tag, status, value, read_at_); });
   }
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
     std::vector<Operation> steps;
@@ -170,6 +176,21 @@ class FakeStore : public Store {
   void OpenFeed(const FeedQuery& /*query*/, OpenCallback done) override { Expire(std::move(done)); }
   void ReadFeed(const FeedRead& /*read*/, FeedCallback done) override { Expire(std::move(done)); }
   void ActFor(uint64_t for_party) override { party = for_party; }
+  void AllowShedding(bool allowed) override { sheddable_ = allowed; }
+
+  // Refuses what an owner that lacks CPU would, up to the first operation that it serves.
+  void Shed(rpc::Overload& overload, Instant time) {
+    for (auto it = pending_.rbegin(); it != pending_.rend() && !it->seen; ++it) it->seen = time;
+    while (!pending_.empty() && !pending_.front().answer) {
+      const Pending& first = pending_.front();
+      using enum rpc::Overload::Kind;
+      overload.Observe(time, time - *first.seen);
+      const auto kind = first.ordered_keys.empty() ? kRead : kWrite;
+      if (!first.sheddable || !overload.Sheds(time, time - *first.seen, kind)) return;
+      Step(0, {Status::Code::kBusy, "the key's owner is overloaded"});
+      Step(0);
+    }
+  }
 
   // Applies one of the unanswered operations, or fails it, or else answers it.
   void Step(size_t index, Status status = {}) {
@@ -195,9 +216,6 @@ class FakeStore : public Store {
       if (!pending_.front().answer) Step(0, status);
       Step(0);
     }
-  }
-  static const wire::Stamp& ReadAt(const Store& store) {
-    return static_cast<const FakeStore&>(store).read_at_;
   }
   size_t pending_count() const { return pending_.size(); }
 
@@ -236,6 +254,8 @@ class FakeStore : public Store {
     std::function<Task(Status)> apply;
     Task answer;
     wire::Stamp at;
+    bool sheddable = false;
+    std::optional<Instant> seen;
   };
 
   Pending& Add(std::span<const Operation> steps, Status validity, TransactionCallback done) {
@@ -253,6 +273,7 @@ class FakeStore : public Store {
         outcomes.push_back(Apply(step, old_values.emplace_back()));
       return [=, kept = std::move(old_values)] { done({}, outcomes); };
     };
+    pending_.back().sheddable = sheddable_;
     return pending_.back();
   }
 
@@ -274,15 +295,14 @@ class FakeStore : public Store {
 
   std::list<Pending> pending_;
   wire::Stamp read_at_;
+  bool sheddable_ = false;
   uint64_t opened_count_ = 0;
 };
 
 struct Rig {
   explicit Rig(std::string password = "")
       : server(Server::Create(loop, store,
-                              {.node_name = "compute-7",
-                               .password = std::move(password),
-                               .read_at = FakeStore::ReadAt})) {}
+                              {.node_name = "compute-7", .password = std::move(password)})) {}
 
   Peer& Connect() {
     server->Accept(std::make_unique<FakeStream>(peers.emplace_back()));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/hash.h"
 #include "common/base/types.h"
 #include "protocol/wire/operations.h"
 
@@ -20,37 +19,26 @@ void MoveTo(char*& room, std::string_view& bytes) {
 
 }  // namespace
 
-void Request::Prepare() {
+void Request::Describe() {
   if (plan.scan) {
     kind = plan.scan->action == ScanPlan::Action::kErase ? Kind::kEraseRange : Kind::kScan;
     value_count = kind == Kind::kScan ? 1 : 0;
     return;
   }
-  size_t size = 0;
   size_t presence_count = 0;
   bool reports_value = false;
   const bool writes = plan.writes();
-  // Each pass over very many steps takes milliseconds, so there are only two.
-  const bool lists_keys = !is_long();
-  if (lists_keys) key_hashes.reserve(plan.steps.size());
+  const Operation& first = plan.steps.front();
+  least_key = greatest_key = first.key;
   for (const Operation& step : plan.steps) {
     size += step.key.size() + step.value.size() + step.expected.size();
     value_count += step.kind == Operation::Kind::kRead || step.report == Operation::Report::kValue;
     presence_count += step.report == Operation::Report::kPresence;
     reports_value |= step.report == Operation::Report::kValue;
-    if (lists_keys) key_hashes.push_back(Hash(step.key));
+    if (&step == &first) continue;
+    if (step.key < least_key) least_key = step.key;
+    if (step.key > greatest_key) greatest_key = step.key;
   }
-  char* room = bytes.Extend(size);
-  const Operation& first = plan.steps.front();
-  for (Operation& step : plan.steps) {
-    MoveTo(room, step.key);
-    MoveTo(room, step.value);
-    MoveTo(room, step.expected);
-    if (&step == &first || step.key < least_key) least_key = step.key;
-    if (&step == &first || step.key > greatest_key) greatest_key = step.key;
-  }
-  plan.kept_words.clear();
-  plan.kept_size = 0;
   if (!writes && presence_count == plan.steps.size()) {
     kind = Kind::kExists;
     value_count = 0;
@@ -67,12 +55,32 @@ void Request::Prepare() {
   }
 }
 
+void Request::Detach() {
+  if (std::exchange(is_detached, true) || plan.scan) return;
+  char* room = bytes.Extend(size);
+  const std::string_view least = least_key;
+  const std::string_view greatest = greatest_key;
+  const auto is = [](std::string_view key, std::string_view other) {
+    return key.data() == other.data() && key.size() == other.size();
+  };
+  for (Operation& step : plan.steps) {
+    const std::string_view key = step.key;
+    MoveTo(room, step.key);
+    MoveTo(room, step.value);
+    MoveTo(room, step.expected);
+    if (is(key, least)) least_key = step.key;
+    if (is(key, greatest)) greatest_key = step.key;
+  }
+  plan.kept_words.clear();
+  plan.kept_size = 0;
+}
+
 bool Request::Recycle() {
   plan.Clear();
   reply.Clear();
   bytes.Clear();
-  key_hashes.clear();
-  value_count = 0;
+  size = value_count = 0;
+  is_detached = false;
   return held_size() <= kSpareSizeMax;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "common/base/buffer.h"
 #include "common/base/types.h"
 #include "protocol/lease/lease_periods.h"
@@ -21,16 +19,20 @@ struct Request {
   // another, and its keys are not listed one by one.
   static constexpr size_t kLongCount = 16 * kKiB;
 
-  // Makes the plan independent of the input that it points into, and describes it.
-  void Prepare();
+  // Sets the fields below that describe the plan.
+  void Describe();
+  // Makes the plan independent of the input that it points into. Requires Describe().
+  void Detach();
   bool Recycle();
 
   bool is_write() const { return !plan.empty() && kind >= Kind::kPut; }
-  bool is_long() const { return plan.steps.size() >= kLongCount; }
-  size_t held_size() const {
-    return plan.held_size() + reply.capacity() + bytes.capacity() +
-           key_hashes.size() * sizeof(uint64_t);
+  // One command on one key, whose reply follows from its shape.
+  bool is_simple() const {
+    return plan.steps.size() == 1 && !plan.is_exec && !plan.watches &&
+           plan.steps.front().report != Operation::Report::kPart;
   }
+  bool is_long() const { return plan.steps.size() >= kLongCount; }
+  size_t held_size() const { return plan.held_size() + reply.capacity() + bytes.capacity(); }
   Writer writer() { return Writer(reply, protocol); }
   void OnEnded(Status::Code code) const {
     if (!plan.watches) return;
@@ -43,18 +45,23 @@ struct Request {
   Protocol protocol = Protocol::kResp2;
   uint8_t command = 0;  // Its place in AllCommands().
 
-  // Set by Prepare().
+  // Set by Describe().
   Kind kind = Kind::kGet;
-  Buffer bytes;
-  absl::InlinedVector<uint64_t, 1> key_hashes;  // Unless it is long.
   std::string_view least_key;
   std::string_view greatest_key;
+  size_t size = 0;         // Of its keys and values.
   size_t value_count = 0;  // How many values the store will return; 1 for a scan.
+
+  Buffer bytes;  // What the plan points into, once it is detached.
+  bool is_detached = false;
 
   lease::Birth birth;  // Of a write.
 
   // Kept by the pipeline.
-  LongReply early;  // What a RANGE or an MGET has been given so far.
+  uint64_t number = 0;      // Of its slot.
+  size_t counted_size = 0;  // Its part of the connection's memory.
+  bool given_up = false;    // Its slot may have gone.
+  LongReply early;          // What a RANGE or an MGET has been given so far.
 };
 
 }  // namespace weir::resp

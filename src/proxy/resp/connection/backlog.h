@@ -15,6 +15,9 @@ inline constexpr std::string_view kTooFast =
 // overloaded stays so for as long as its lane's others keep being refused.
 class Backlog {
  public:
+  // A client that has sent nothing for so long has sent a batch, and waits for it.
+  static constexpr Duration kPause = 100ms;
+
   // It is shared by the lane's connections.
   explicit Backlog(rpc::Overload& of_lane) : of_lane_(of_lane) {}
 
@@ -28,12 +31,10 @@ class Backlog {
   bool Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind kind);
   // For a command that was refused later on.
   void CountRefusal(Instant now) { overload_.Count(now, /*refused=*/true); }
+  bool overflows(Instant now) const { return now < overflows_until_; }
   bool overloaded(Instant now) const { return overload_.active(now); }
 
  private:
-  // A client that has sent nothing for so long has sent a batch, and waits for it.
-  static constexpr Duration kPause = 100ms;
-
   struct Arrival {
     uint64_t end = 0;
     Instant time;

@@ -28,8 +28,6 @@ constexpr size_t kReadAheadSize = 16 * kKiB;
 constexpr size_t kTimedInputSize = 4 * kMiB;
 // The part of the lane's memory that all such input may take.
 constexpr size_t kTimedInputDivisor = 8;
-// A client with so few commands waiting limits itself, however slow their answers are.
-constexpr size_t kModestCount = 128;
 constexpr size_t kUnreadSize = 512 * kKiB;
 // A hang-up cannot be told from a half-close, after which the client still wants its replies.
 constexpr Duration kHungUpPatience = 250ms;
@@ -81,7 +79,7 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
       on_finished_(std::move(on_finished)),
       record_(id, stream_->peer_address(), shared.loop.now(), std::move(on_killed)),
       session_(shared.options, record_),
-      pipeline_(shared.loop, shared.store, shared.options, shared.pools,
+      pipeline_(shared.loop, shared.store, shared.options, shared.requests,
                 shared.connection_scheduler, *this),
       fence_(shared.loop, shared.options.origin ? &shared.options.origin->lease_periods : nullptr,
              pipeline_.progress(), *stream_,
@@ -156,9 +154,8 @@ void Connection::OnCalled() {
   AfterCommands();
 }
 
-void Connection::OnReply() {
+void Connection::OnReplies() {
   if (reserve_) {
-    reserve_->EndReply();
     if (!std::exchange(reserve_has_grown_, true)) reserve_timer_.Within(0ns);
   } else if (replies_renew_) {
     pipeline_.progress().Note(shared_.loop.now());
@@ -185,8 +182,17 @@ void Connection::ReleaseReserve() {
   }
 }
 
+// Nothing points into the input afterwards.
 Connection::Wait Connection::RunCommands(std::string_view& input,
                                          ConnectionScheduler::Visit& visit) {
+  const Wait wait = BeginCommands(input, visit);
+  if (next_ && !next_->plan.empty()) next_->Detach();
+  pipeline_.EndRun();
+  return wait;
+}
+
+Connection::Wait Connection::BeginCommands(std::string_view& input,
+                                           ConnectionScheduler::Visit& visit) {
   if (record_.killed()) session_.quitting = true;
   while (!session_.quitting && (next_ || !input.empty())) {
     if (!HasRoom() || IsCutOff()) return Wait::kRoom;
@@ -198,7 +204,7 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
       const size_t size_before = input.size();
       if (!Parse(input)) break;
       const size_t size = size_before - input.size();
-      next_ ? visit.CountCommand(size) : visit.CountRefusal(size);
+      visit.CountCommand(size, /*is_light=*/!next_ || next_->is_simple());
       if (!next_) continue;
       if (next_->is_long()) visit.CountLongStep();
     }
@@ -213,14 +219,15 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
         continue;
       }
     }
-    if (AdmitNext(visit)) Submit(std::move(next_));
+    if (const size_t load = pipeline_.LoadOf(*next_); AdmitNext(visit, load))
+      Submit(std::move(next_), load);
     if (next_) return Wait::kLaneRoom;
     if (is_long) visit.CountLongStep();
   }
   return Wait::kInput;
 }
 
-bool Connection::AdmitNext(ConnectionScheduler::Visit& visit) {
+bool Connection::AdmitNext(ConnectionScheduler::Visit& visit, size_t load) {
   const Instant now = shared_.loop.now();
   if (awaits_lane_since_ && !next_->is_write() && session_.bulk != true) {
     const Duration wait = now - *awaits_lane_since_;
@@ -230,7 +237,7 @@ bool Connection::AdmitNext(ConnectionScheduler::Visit& visit) {
       return false;
     }
   }
-  if (visit.Admits(pipeline_.load(), pipeline_.LoadOf(*next_))) return true;
+  if (visit.Admits(pipeline_.load(), load)) return true;
   awaits_lane_since_ = awaits_lane_since_.value_or(now);
   return false;
 }
@@ -240,12 +247,19 @@ bool Connection::ShedsNext() {
   const Instant now = shared_.loop.now();
   const bool writes = next_->plan.writes();
   burst_.Add(writes, next_end_ - next_start_);
+  if (!replies_renew_ && burst_.is_long(0)) JudgeBurst();
+  constexpr size_t kModestCount = ConnectionScheduler::kModestCount;
+  const size_t size = next_end_ - next_start_;
+  const size_t unparsed_size = received_size_ - parsed_size_;
   // A client that does not read its replies has no use for a prompt refusal.
-  const bool excused = received_size_ - parsed_size_ < kModestCount * (next_end_ - next_start_) ||
-                       unsent() > kUnreadSize;
+  const bool reads = unsent() <= kUnreadSize;
+  const bool is_pressing = unparsed_size + pipeline_.size() * size >= kModestCount * size &&
+                           (now < received_at_ + Backlog::kPause || backlog_.overflows(now));
+  pipeline_.SetSheddable(is_pressing && reads && !IsBulk());
+  const bool excused = unparsed_size < kModestCount * size || !reads;
   const bool sheds = backlog_.Sheds(now, next_end_, excused, writes ? kWrite : kRead);
   if (!backlog_.overloaded(now) || IsBulk()) return false;
-  pipeline_.ShedFollowers();
+  pipeline_.OnOverload();
   return sheds;
 }
 
@@ -253,13 +267,17 @@ bool Connection::ShedsNext() {
 // its data, while holding back the second costs only its time.
 bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
 
-bool Connection::IsLongBurst() const {
-  return session_.bulk == true || burst_.is_long(input_.size());
+bool Connection::JudgeBurst() {
+  replies_renew_ = session_.bulk == true || burst_.is_long(input_.size());
+  const bool is_load = replies_renew_ && IsBulk();
+  pipeline_.SetPatient(is_load);
+  return is_load;
 }
 
 bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;
   const size_t size_before = input.size();
+  const bool is_inline = !input.starts_with('*');
   const Parser::Verdict verdict = parser_.Next(input, AllowanceOf(session_).parser);
   parsed_size_ += size_before - input.size();
   if (verdict != kIncomplete) next_start_ = std::exchange(next_end_, parsed_size_);
@@ -272,7 +290,7 @@ bool Connection::Parse(std::string_view& input) {
   commands_total.Add();
   shared_.loop.CountRequest();
   if (verdict == kCommand) {
-    next_ = shared_.pools.requests.Take();
+    next_ = shared_.requests.Take();
     Execute(session_, parser_.words(), *next_);
     awaits_lane_since_.reset();
     if (next_->plan.empty()) return true;
@@ -280,7 +298,9 @@ bool Connection::Parse(std::string_view& input) {
       refused_for_overload.Add();
       RefuseNext(kTooFast);
     } else {
-      next_->Prepare();
+      next_->Describe();
+      // Its words last only until the next one is parsed.
+      if (is_inline) next_->Detach();
     }
   } else if (verdict == kTooLarge) {
     SubmitError(fmt::format("ERR {}", parser_.problem()), parser_.skipped_name());
@@ -295,21 +315,21 @@ bool Connection::Parse(std::string_view& input) {
   return true;
 }
 
-void Connection::Submit(std::unique_ptr<Request> request) {
+void Connection::Submit(std::unique_ptr<Request> request, size_t load) {
   if (session_.resends) {
     if (session_.transaction && !session_.transaction->answered && !session_.quitting &&
         held_replies_.HasRoom()) {
       held_replies_.Add(request->reply.view());
-      return shared_.pools.requests.Return(std::move(request));
+      return shared_.requests.Return(std::move(request));
     }
     if (!held_replies_.empty()) SubmitHeldReplies();
   }
-  pipeline_.Submit(std::move(request));
+  pipeline_.Submit(std::move(request), load);
 }
 
 void Connection::SubmitHeldReplies() {
   if (session_.transaction) session_.transaction->answered = true;
-  std::unique_ptr<Request> request = shared_.pools.requests.Take();
+  std::unique_ptr<Request> request = shared_.requests.Take();
   request->reply = held_replies_.Take(/*transaction_is_open=*/session_.transaction != nullptr);
   pipeline_.Submit(std::move(request));
 }
@@ -323,16 +343,13 @@ void Connection::RefuseNext(std::string_view error) {
 }
 
 void Connection::SubmitError(std::string_view error, std::string_view command_name) {
-  std::unique_ptr<Request> request = shared_.pools.requests.Take();
+  std::unique_ptr<Request> request = shared_.requests.Take();
   RefuseUnread(session_, command_name, error, *request);
   Submit(std::move(request));
 }
 
 void Connection::AfterCommands() {
-  pipeline_.EndVisit();
-  replies_renew_ = IsLongBurst();
-  const bool is_load = replies_renew_ && IsBulk();
-  pipeline_.SetPatient(is_load);
+  const bool is_load = JudgeBurst();
   if (reserve_) {
     reserve_timer_.Within(0ns);
   } else if (is_load && wait_ != Wait::kInput && shared_.options.origin && !stop_began_) {
@@ -386,19 +403,11 @@ void Connection::OnProgress() {
 void Connection::OnShed() { backlog_.CountRefusal(shared_.loop.now()); }
 
 // It names no values, as those may be secret.
-void Connection::OnSlow(const PendingReply& pending_reply) {
-  std::vector<std::string> words = {std::string(AllCommands()[pending_reply.command].name)};
-  const auto add = [&](std::string_view key) {
-    words.emplace_back(key.substr(0, SlowLog::kWordSizeMax));
-  };
-  if (pending_reply.is_scan()) {
-    add(pending_reply.request->plan.scan->bounds.start);
-    add(pending_reply.request->plan.scan->bounds.end);
-  } else {
-    add(pending_reply.least_key());
-  }
+void Connection::OnSlow(const Slot& slot, std::span<const std::string_view> keys) {
+  std::vector<std::string> words = {std::string(AllCommands()[slot.command].name)};
+  for (const std::string_view key : keys) words.emplace_back(key.substr(0, SlowLog::kWordSizeMax));
   shared_.options.slow_log->Add({.unix_seconds = Duration(shared_.loop.WallTime()) / 1s,
-                                 .wait = shared_.loop.now() - pending_reply.arrived,
+                                 .wait = shared_.loop.now() - slot.arrived,
                                  .words = std::move(words),
                                  .client_address = record_.address,
                                  .client_name = record_.names().name});
@@ -412,8 +421,7 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + held_replies_.size() + pipeline_.answered_size() +
-         pipeline_.waiting_size() + unsent();
+         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -438,7 +446,7 @@ void Connection::Shed() {
 bool Connection::HasRoom() const {
   const size_t size_max = AllowanceOf(session_).held_size;
   const size_t unsent_size = stream_->unsent();
-  if (unsent_size + pipeline_.waiting_size() > kThriftyUnsentSize && shared_.holdings.half_used())
+  if (unsent_size + pipeline_.held_size() > kThriftyUnsentSize && shared_.holdings.half_used())
     return false;
   return pipeline_.HasRoom(size_max - std::min(size_max, unsent_size));
 }

@@ -27,10 +27,10 @@ class Connection final : io::Stream::Receiver,
   // What the connections of one server have in common.
   struct Shared {
     io::Loop& loop;
-    Store& store;
+    client::Submitter& store;
     Options options;
-    Pipeline::Pools pools;
-    ConnectionScheduler connection_scheduler{loop};
+    Spares<Request> requests;
+    ConnectionScheduler connection_scheduler{loop, options.in_flight_count_max};
     io::BufferBudget holdings{loop, options.held_size_max};
     size_t input_size = 0;  // That waits on all connections.
     Instant next_warning;
@@ -71,11 +71,12 @@ class Connection final : io::Stream::Receiver,
 
   Buffer& Output() override;
   void Splice(Buffer& reply) override;
-  void OnReply() override;
+  ReplyReserve* reserve() override { return reserve_ ? &*reserve_ : nullptr; }
+  void OnReplies() override;
   size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
   void OnProgress() override;
   void OnShed() override;
-  void OnSlow(const PendingReply& pending_reply) override;
+  void OnSlow(const Slot& slot, std::span<const std::string_view> keys) override;
 
   void OnCalled() override;
 
@@ -83,15 +84,17 @@ class Connection final : io::Stream::Receiver,
   void Shed() override;
 
   Wait RunCommands(std::string_view& input, ConnectionScheduler::Visit& visit);
+  Wait BeginCommands(std::string_view& input, ConnectionScheduler::Visit& visit);
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
   bool ShedsNext();
   bool IsBulk() const;
-  bool IsLongBurst() const;
+  // True if it is a bulk load.
+  bool JudgeBurst();
   void ReleaseReserve();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
-  bool AdmitNext(ConnectionScheduler::Visit& visit);
-  void Submit(std::unique_ptr<Request> request);
+  bool AdmitNext(ConnectionScheduler::Visit& visit, size_t load);
+  void Submit(std::unique_ptr<Request> request, size_t load = 0);
   void SubmitHeldReplies();
   void RefuseNext(std::string_view error);
   void SubmitError(std::string_view error, std::string_view command_name = "");

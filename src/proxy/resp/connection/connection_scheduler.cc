@@ -7,26 +7,16 @@ namespace {
 
 // A turn has a round for the connections that input came for, and one for each queue. A
 // write takes several turns, so they must be short.
-constexpr size_t kRoundEffortMax = 288;
+constexpr size_t kRoundEffortMax = 1152;
 // While nobody queues, the first round takes all that gathers between two paced turns.
-constexpr size_t kCalmEffortMax = 1024;
-constexpr size_t kModestEffort = 16;
-constexpr size_t kSharedEffortMax = 64;
-constexpr size_t kLoneEffortMax = 256;
-constexpr size_t kVisitEffort = 8;  // Its system calls.
+constexpr size_t kCalmEffortMax = 4096;
+constexpr size_t kModestEffort = 64;
+constexpr size_t kSharedEffortMax = 256;
+constexpr size_t kLoneEffortMax = 1024;
+constexpr size_t kVisitEffort = 32;  // Its system calls.
 
-constexpr size_t kLaneLoadMin = 256 * kKiB;
 constexpr size_t kLaneLoadMax = 4 * kMiB;
 constexpr size_t kModestLoad = 32 * kKiB;
-constexpr size_t kThrottledModestLoad = 4 * kKiB;
-// So much of each connection's is not counted, or a large pool would leave no room for others.
-constexpr size_t kLightLoad = 16 * kKiB;
-// Small commands in flight mostly wait for the network. The lane's bound on them grows by itself
-// for each such time that a write takes.
-constexpr size_t kSmallLoad = 2 * kKiB;
-constexpr Duration kBoundTime = 3ms;
-constexpr int64_t kBoundGrowthMax = 7;
-constexpr int64_t kMeanDelayCount = 1024;
 constexpr size_t kGrantSize = 128 * kKiB;
 // The load may be stuck on a range that is away. That must not stop work on the others.
 constexpr Duration kStandstillMax = 10ms;
@@ -63,8 +53,7 @@ ConnectionScheduler::Visit::Visit(ConnectionScheduler& connection_scheduler, Mem
   connection_scheduler.effort_ += kVisitEffort;
 }
 
-bool ConnectionScheduler::Visit::HasTime() {
-  if (effort_ < effort_max_) return true;
+bool ConnectionScheduler::Visit::AwaitTurn() {
   connection_scheduler_.Call(member_);
   return false;
 }
@@ -80,14 +69,12 @@ void ConnectionScheduler::Visit::CountLongStep() {
   connection_scheduler_.rest_timer_.At(connection_scheduler_.loop_.ExactNow());
 }
 
-bool ConnectionScheduler::Visit::Admits(size_t own_load, size_t load) {
+bool ConnectionScheduler::Visit::AdmitsLarge(size_t own_load, size_t load) {
   if (connection_scheduler_.granted_ > 0) {
     connection_scheduler_.granted_ -= std::min(connection_scheduler_.granted_, load);
     return true;
   }
-  const size_t modest_load =
-      connection_scheduler_.throttle_.engaged() ? kThrottledModestLoad : kModestLoad;
-  if (load == 0 || own_load + load <= modest_load) return true;
+  if (own_load + load <= kModestLoad) return true;
   if (connection_scheduler_.awaiting_room_.empty()) {
     if (connection_scheduler_.HasRoom()) return true;
     connection_scheduler_.last_movement_ = connection_scheduler_.loop_.now();
@@ -102,24 +89,9 @@ void ConnectionScheduler::Call(Member& member) {
   timer_.Within(0ns);
 }
 
-bool ConnectionScheduler::HasRoom() {
-  return load_ < kLaneLoadMin || (throttle_.Allows(loop_.now(), load_) && load_ < kLaneLoadMax);
-}
+bool ConnectionScheduler::HasRoom() const { return load_ < kLaneLoadMax; }
 
-size_t ConnectionScheduler::AddLoad(size_t own_load, size_t load) {
-  if (own_load + load <= (throttle_.engaged() ? kThrottledModestLoad : kLightLoad)) return 0;
-  if (load <= kSmallLoad && quickest_write_ >= kBoundTime)
-    load /= 1 + std::min(*quickest_write_ / kBoundTime, kBoundGrowthMax);
-  load_ += load;
-  return load;
-}
-
-void ConnectionScheduler::RemoveLoad(size_t load, Instant added) {
-  const Instant now = loop_.now();
-  mean_delay_ += (now - added - mean_delay_) / kMeanDelayCount;
-  // The quickest answers, such as those of the lane's own ranges, would hide the others' queue.
-  throttle_.OnAnswer(now, overload_.active(now) ? std::max(mean_delay_, now - added) : now - added,
-                     load);
+void ConnectionScheduler::RemoveLargeLoad(size_t load) {
   load_ -= load;
   if (awaiting_room_.empty()) return;
   if (load > kModestLoad) last_movement_ = loop_.now();

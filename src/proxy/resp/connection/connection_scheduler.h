@@ -4,16 +4,19 @@
 
 #include "common/io/loop/loop.h"
 #include "common/rpc/overload.h"
-#include "common/rpc/throttle.h"
 
 namespace weir::resp {
 
 // Shares two things among one lane's connections: the time of a turn, and the load, which is the
-// bytes that commands in flight are likely to move. A connection that wants little of either never
-// waits. The others queue, so that together they stay within what the lane and its links clear in
-// a few milliseconds.
+// bytes that large commands in flight are likely to move. A connection that wants little of either
+// never waits. The others queue, so that together they stay within what the lane and its links
+// clear in a few milliseconds. Small commands are bounded by their connection's window alone, so an
+// owner that is slow holds up no other connection.
 class ConnectionScheduler {
  public:
+  // A client with so few commands waiting limits itself, however slow their answers are.
+  static constexpr size_t kModestCount = 128;
+
   class Member {
    public:
     Member(const Member&) = delete;
@@ -47,20 +50,23 @@ class ConnectionScheduler {
     Visit(ConnectionScheduler& connection_scheduler, Member& member);
 
     // Each of these calls the member later if it says no.
-    bool HasTime();
+    bool HasTime() { return effort_ < effort_max_ || AwaitTurn(); }
     bool HasTimeForLongStep();
-    bool Admits(size_t own_load, size_t load);
+    bool Admits(size_t own_load, size_t load) {
+      return load <= kSmallLoad || AdmitsLarge(own_load, load);
+    }
 
-    void CountCommand(size_t size) { Spend(1 + size / kBytesPerEffort); }
-    // In place of that, for one that was only parsed.
-    void CountRefusal(size_t size) {
-      Spend((++refusal_count_ % 4 == 0 ? 1 : 0) + size / kBytesPerEffort);
+    // A light one is a simple command, or was refused as soon as it was parsed.
+    void CountCommand(size_t size, bool is_light) {
+      Spend((is_light ? 1 : kCommandEffort) + size / kBytesPerEffort);
     }
     // For milliseconds of work on one command. The loop's timers run before the next such step, or
     // a few in a row would cost the node its lease.
     void CountLongStep();
 
    private:
+    bool AwaitTurn();
+    bool AdmitsLarge(size_t own_load, size_t load);
     void Spend(size_t effort) {
       effort_ += effort;
       connection_scheduler_.effort_ += effort;
@@ -70,10 +76,10 @@ class ConnectionScheduler {
     Member& member_;
     size_t effort_ = 0;
     size_t effort_max_ = 0;
-    size_t refusal_count_ = 0;
   };
 
-  explicit ConnectionScheduler(io::Loop& loop) : loop_(loop), timer_(loop, [this] { Serve(); }) {}
+  ConnectionScheduler(io::Loop& loop, size_t in_flight_count_max)
+      : loop_(loop), in_flight_count_max_(in_flight_count_max), timer_(loop, [this] { Serve(); }) {}
 
   // In a later turn, behind those that asked earlier.
   void Call(Member& member);
@@ -86,11 +92,20 @@ class ConnectionScheduler {
   // Active while the lane's connections are being refused: see Backlog.
   rpc::Overload& overload() { return overload_; }
 
-  // For a command that is begun. Returns what it counts as, which is to be removed again.
-  size_t AddLoad(size_t own_load, size_t load);
-  void RemoveLoad(size_t load, Instant added);
-  void NoteWrite(Duration delay) {
-    quickest_write_ = std::min(quickest_write_.value_or(delay), delay);
+  // For a connection that has so many commands unanswered. If not, their answers will call it.
+  bool HasRoomBeside(size_t own_count) const {
+    return in_flight_count_ < in_flight_count_max_ || own_count < kModestCount;
+  }
+  // For a command that is sent. Returns whether its load counts, and so is to be removed again.
+  bool AddLoad(size_t own_load, size_t load) {
+    ++in_flight_count_;
+    const bool counts = load > kSmallLoad && own_load + load > kLightLoad;
+    if (counts) load_ += load;
+    return counts;
+  }
+  void RemoveLoad(size_t counted_load) {
+    --in_flight_count_;
+    if (counted_load > 0) RemoveLargeLoad(counted_load);
   }
 
   // A guess for a connection that has read nothing yet: many new ones may all want large values.
@@ -98,27 +113,30 @@ class ConnectionScheduler {
   void NoteFirstValue(size_t size);
 
  private:
-  // The effort of a small command is 1, and takes about a microsecond.
-  static constexpr size_t kBytesPerEffort = kKiB;
+  // The effort of a simple command is 1, and takes about a third of a microsecond.
+  static constexpr size_t kCommandEffort = 4;
+  static constexpr size_t kBytesPerEffort = 512;
+  static constexpr size_t kSmallLoad = 4 * kKiB;
+  // So much of each connection's is not counted, or a large pool would leave no room for others.
+  static constexpr size_t kLightLoad = 16 * kKiB;
 
-  bool HasRoom();
+  void RemoveLargeLoad(size_t load);
+  bool HasRoom() const;
   Instant StandstillEnd() const;
   void BeginRound();
   void Serve();
 
   io::Loop& loop_;
+  const size_t in_flight_count_max_;
+  size_t in_flight_count_ = 0;
   std::list<Member*> awaiting_turn_;
   std::list<Member*> awaiting_room_;
   Instant round_;
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
-  std::optional<Duration> quickest_write_;
   size_t first_value_size_ = 0;
   Instant first_value_expiry_;
-  // Keeps an excess in the connections' input, where it costs least to hold or to refuse.
-  rpc::Throttle throttle_{{.tolerated = 30ms, .wanted = 14ms}};
   rpc::Overload overload_;
-  Duration mean_delay_{};
   // Only large reads wait for room, and their clients expect them to take a while.
   rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.

@@ -3,7 +3,6 @@
 #include <memory>
 #include <vector>
 
-#include "common/base/prefetch.h"
 #include "common/base/types.h"
 
 namespace weir::resp {
@@ -19,7 +18,6 @@ class Spares {
     if (items_.empty()) return std::make_unique<Item>();
     std::unique_ptr<Item> item = std::move(items_.back());
     items_.pop_back();
-    if (!items_.empty()) Prefetch(items_.back().get(), sizeof(Item));
     return item;
   }
 

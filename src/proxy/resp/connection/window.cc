@@ -1,100 +1,178 @@
 #include "proxy/resp/connection/window.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "common/base/check.h"
+#include "common/base/hash.h"
 
 namespace weir::resp {
 namespace {
 
-constexpr size_t kKeptKeyCount = 512;
-constexpr ptrdiff_t kWarmCountMax = 768;
-constexpr size_t kSweepSizeMin = 6;
-
-bool Overlaps(const Bounds& bounds, const PendingReply& pending_reply) {
-  const auto starts_below = [](std::string_view start, std::string_view end) {
-    return end.empty() || start < end;
-  };
-  if (!pending_reply.is_scan()) {
-    return pending_reply.greatest_key() >= bounds.start &&
-           starts_below(pending_reply.least_key(), bounds.end);
-  }
-  const Bounds& other = pending_reply.request->plan.scan->bounds;
-  return starts_below(other.start, bounds.end) && starts_below(bounds.start, other.end);
-}
+// What an idle connection keeps.
+constexpr size_t kKeptCount = 32;
+constexpr size_t kKeptSize = 8 * kKiB;
+// The tags may all have to be made anew after so many scans.
+constexpr uint64_t kPrefixPeriod = 16;
+// Tags are compared so many at a time, without a branch.
+constexpr size_t kTagStride = 32;
 
 }  // namespace
 
-PendingReply& Window::Push(std::unique_ptr<PendingReply> pending_reply) {
-  pending_reply->number = end_number_++;
-  if (pending_reply->is_scan()) {
-    FollowOverlaps(*pending_reply, pending_reply->request->plan.scan->bounds);
-    scans_.push_back(pending_reply.get());
-  } else if (pending_reply->request && pending_reply->request->is_long()) {
-    Bounds keys{std::string(pending_reply->least_key()),
-                std::string(pending_reply->greatest_key()) + '\0'};
-    FollowOverlaps(*pending_reply, keys);
-    long_ones_.emplace_back(pending_reply.get(), std::move(keys));
-  } else if (pending_reply->request) {
-    FollowKeys(*pending_reply);
-  }
-  return *pending_replies_.emplace_back(std::move(pending_reply));
+Window::Keys Window::Keys::Of(const Request& request) {
+  if (!request.plan.scan) return {request.least_key, request.greatest_key};
+  const Bounds& bounds = request.plan.scan->bounds;
+  return {bounds.start, bounds.end, /*includes_bound=*/false};
 }
 
-std::unique_ptr<PendingReply> Window::Pop() {
-  std::unique_ptr<PendingReply> pending_reply = std::move(pending_replies_.front());
-  pending_replies_.pop_front();
-  ++front_number_;
-  if (pending_reply->is_scan()) scans_.erase(scans_.begin());
-  if (!long_ones_.empty() && long_ones_.front().first == pending_reply.get())
-    long_ones_.erase(long_ones_.begin());
-  if (pending_replies_.empty() && latest_by_key_hash_.capacity() > kKeptKeyCount) {
-    decltype(latest_by_key_hash_)().swap(latest_by_key_hash_);
-  }
-  return pending_reply;
+size_t Window::Keys::SharedSize() const {
+  return std::ranges::mismatch(least, bound).in1 - least.begin();
 }
 
-void Window::Warm() const {
-  for (const auto& pending_reply : pending_replies_ | std::views::take(kWarmCountMax)) {
-    __builtin_prefetch(&pending_reply->reply);
-    __builtin_prefetch(&pending_reply->arrived);
-  }
-}
-
-void Window::Sweep() {
-  absl::erase_if(latest_by_key_hash_,
-                 [this](const auto& entry) { return entry.second < front_number_; });
-  sweep_size_ = std::max(
-      {kSweepSizeMin, 3 * latest_by_key_hash_.size(), std::min(sweep_size_, kKeptKeyCount / 2)});
-}
-
-void Window::FollowKeys(PendingReply& pending_reply) {
-  auto& predecessors = pending_reply.predecessors;
-  if (latest_by_key_hash_.size() >= sweep_size_) Sweep();
-  for (const uint64_t hash : pending_reply.request->key_hashes) {
-    const auto [entry, is_new] = latest_by_key_hash_.try_emplace(hash, pending_reply.number);
-    if (is_new) continue;
-    const PendingReply::Number latest = std::exchange(entry->second, pending_reply.number);
-    if (latest != pending_reply.number && latest >= front_number_) predecessors.push_back(latest);
-  }
-  if (predecessors.size() > 1) {
-    std::ranges::sort(predecessors);
-    predecessors.erase(std::unique(predecessors.begin(), predecessors.end()), predecessors.end());
-  }
-  for (const PendingReply* scan : scans_) {
-    if (!scan->settled() && Overlaps(scan->request->plan.scan->bounds, pending_reply)) {
-      predecessors.push_back(scan->number);
+Slot& Window::Push(const Request& request, Numbers& predecessors) {
+  Tag tag = kNoKeys;
+  if (!request.plan.empty()) {
+    const Keys keys = Keys::Of(request);
+    if (request.plan.scan || request.is_long()) {
+      ChoosePrefixSize(keys);
+      tag = TagOf(keys);
+      FollowOverlaps(keys, tag, predecessors);
+      std::erase_if(spans_, [this](const Span& span) { return at(span.number).settled(); });
+      spans_.push_back({end_number(), tag});
+    } else {
+      tag = TagOf(keys);
+      FollowKeys(request, predecessors);
+      for (const Span& span : spans_) {
+        if (span.tag == tag || span.tag == kAnyKeys || tag == kAnyKeys)
+          FollowIfOverlapping(span.number, keys, predecessors);
+      }
     }
   }
-  for (const auto& [earlier, keys] : long_ones_) {
-    if (!earlier->settled() && Overlaps(keys, pending_reply))
-      predecessors.push_back(earlier->number);
-  }
+  tags_.Push() = tag;
+  const bool simple = request.is_simple();
+  Slot& slot = slots_.Push();
+  slot = {.key_at = end_offset(),
+          .key_size = static_cast<uint16_t>(simple ? request.least_key.size() : 0),
+          .shape = simple ? request.plan.parts.front().shape : Part::Shape::kOk,
+          .command = request.command,
+          .kind = tag == kNoKeys ? Request::Kind::kGet : request.kind,
+          .protocol = request.protocol,
+          .planned = tag != kNoKeys,
+          .simple = simple,
+          .watches = request.plan.watches && !request.plan.is_exec,
+          .follows = !predecessors.empty()};
+  if (simple) bytes_.Append(request.least_key);
+  return slot;
 }
 
-void Window::FollowOverlaps(PendingReply& later, const Bounds& keys) {
-  for (const auto& earlier : pending_replies_) {
-    if (!earlier->settled() && Overlaps(keys, *earlier)) {
-      later.predecessors.push_back(earlier->number);
+void Window::Pop() {
+  const Number number = front_number();
+  keys_.Remove(number);
+  if (!spans_.empty() && spans_.front().number == number) spans_.erase(spans_.begin());
+  slots_.Pop();
+  tags_.Pop();
+  const uint32_t offset = empty() ? end_offset() : at(front_number()).key_at;
+  bytes_.Consume(uint32_t{offset - std::exchange(first_offset_, offset)});
+  if (!empty()) return;
+  slots_.Trim(kKeptCount);
+  tags_.Trim(kKeptCount);
+  keys_.Trim(kKeptCount);
+  if (bytes_.capacity() > kKeptSize) bytes_ = Buffer();
+  if (large_replies_.capacity() > kKeptCount) DropLargeReplies();
+}
+
+void Window::KeepReply(Number number, Buffer& reply) {
+  if (reply.size() <= kSmallReplySize) {
+    WriteSmallReply(at(number), [&](Buffer& out) { out.Append(reply.view()); });
+    return reply.Clear();
+  }
+  at(number).reply = Slot::Reply::kLarge;
+  large_reply_size_ += reply.size();
+  WEIR_CHECK(large_replies_.emplace(number, std::move(reply)).second);
+}
+
+void Window::CopyReply(Number from, Number to) {
+  const Slot& source = at(from);
+  if (source.reply == Slot::Reply::kSmall) {
+    return WriteSmallReply(at(to), [&](Buffer& out) {
+      out.Reserve(source.reply_size);
+      out.Append(SmallReplyOf(source));
+    });
+  }
+  at(to).reply = source.reply;
+  if (source.reply != Slot::Reply::kLarge) return;
+  Buffer copy;
+  copy.Append(large_replies_.at(from).view());
+  KeepReply(to, copy);
+}
+
+Buffer Window::TakeLargeReply(Number number) {
+  Buffer reply = std::move(large_replies_.extract(number).mapped());
+  large_reply_size_ -= reply.size();
+  return reply;
+}
+
+void Window::DropLargeReplies() {
+  for (const auto& [number, reply] : std::exchange(large_replies_, {}))
+    at(number).reply = Slot::Reply::kNone;
+  large_reply_size_ = 0;
+}
+
+Window::Keys Window::KeysOf(const Slot& slot) const {
+  return slot.simple ? Keys{LeastKeyOf(slot), LeastKeyOf(slot)} : Keys::Of(*slot.request);
+}
+
+Window::Tag Window::TagOf(const Keys& keys) const {
+  if (prefix_size_ == 0) return kAnyKeys;
+  const bool is_one_key = keys.includes_bound && keys.least.data() == keys.bound.data() &&
+                          keys.least.size() == keys.bound.size();
+  if (!is_one_key && keys.SharedSize() < prefix_size_) return kAnyKeys;
+  return std::max<Tag>(Hash(keys.least.substr(0, prefix_size_), seed_), kNoKeys + 1);
+}
+
+void Window::ChoosePrefixSize(const Keys& span) {
+  next_prefix_size_ = std::min(next_prefix_size_, span.SharedSize());
+  if (span_count_++ % kPrefixPeriod != 0) return;
+  const size_t size = std::exchange(next_prefix_size_, SIZE_MAX);
+  if (std::exchange(prefix_size_, size) == size) return;
+  for (Number number = front_number(); number < end_number(); ++number)
+    tags_[number] = at(number).settled() ? kNoKeys : TagOf(KeysOf(at(number)));
+  for (Span& each : spans_) each.tag = tags_[each.number];
+}
+
+void Window::FollowKeys(const Request& request, Numbers& predecessors) {
+  const Number number = end_number();
+  for (const Operation& step : request.plan.steps) {
+    const std::optional<uint32_t> distance = keys_.Add(Hash(step.key, seed_), number);
+    if (distance > 0U && !at(number - *distance).settled())
+      predecessors.push_back(number - *distance);
+  }
+  if (predecessors.size() < 2) return;
+  std::ranges::sort(predecessors);
+  predecessors.erase(std::unique(predecessors.begin(), predecessors.end()), predecessors.end());
+}
+
+void Window::FollowIfOverlapping(Number earlier, const Keys& keys, Numbers& predecessors) const {
+  if (!at(earlier).settled() && keys.Overlaps(KeysOf(at(earlier)))) predecessors.push_back(earlier);
+}
+
+void Window::FollowOverlaps(const Keys& keys, Tag tag, Numbers& predecessors) const {
+  const auto matches = [tag](Tag other) {
+    return tag == kAnyKeys || other == tag || other == kAnyKeys;
+  };
+  Number number = front_number();
+  for (std::span<const Tag> rest : tags_.runs()) {
+    while (!rest.empty()) {
+      const std::span<const Tag> stride = rest.first(std::min(rest.size(), kTagStride));
+      Tag match_count = stride.size() < kTagStride ? 1 : 0;
+      if (match_count == 0) {
+        for (size_t index = 0; index < kTagStride; ++index)
+          match_count += matches(stride[index]) ? 1 : 0;
+      }
+      for (size_t index = 0; match_count > 0 && index < stride.size(); ++index) {
+        if (matches(stride[index])) FollowIfOverlapping(number + index, keys, predecessors);
+      }
+      number += stride.size();
+      rest = rest.subspan(stride.size());
     }
   }
 }

@@ -1,64 +1,125 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <deque>
-#include <memory>
 #include <vector>
 
-#include "proxy/resp/connection/pending_reply.h"
+#include "proxy/resp/connection/key_index.h"
+#include "proxy/resp/connection/ring.h"
+#include "proxy/resp/connection/slot.h"
 
 namespace weir::resp {
 
-// A connection's unanswered pending replies in order, and which of them touch the same keys.
+// A connection's commands whose replies have not left, in order: their slots, their keys, the
+// replies that wait for earlier ones, and which of them touch the same keys.
 class Window {
  public:
-  // Numbers the pending reply and lists its predecessors: for each of its keys the latest pending
-  // reply that names it, and every pending reply that overlaps it where either is a scan or long. A
-  // false match, between hashes or with the gaps among a request's keys, only costs a wait.
-  PendingReply& Push(std::unique_ptr<PendingReply> pending_reply);
-  std::unique_ptr<PendingReply> Pop();
+  using Number = Slot::Number;
+  using Numbers = absl::InlinedVector<Number, 2>;
 
-  // Requires that it has not been popped.
-  PendingReply& at(PendingReply::Number number) {
-    return *pending_replies_[number - front_number_];
+  static constexpr size_t kSmallReplySize = 4 * kKiB;
+
+  explicit Window(uint64_t seed) : seed_(seed) {}
+
+  // Gives a request that has been described the next slot, and lists its predecessors: for each of
+  // its keys the latest command that names it, and every command that overlaps it where either is a
+  // scan or long. A false match, between hashes or with the gaps among a request's keys, only costs
+  // a wait. Unless the command is simple, its slot must keep the request until it has settled.
+  Slot& Push(const Request& request, Numbers& predecessors);
+  // Requires that its reply has been taken, and its request.
+  void Pop();
+
+  // Requires that it has not been popped. The reference lasts until the next Push().
+  Slot& at(Number number) { return slots_[number]; }
+  const Slot& at(Number number) const { return slots_[number]; }
+  void Prefetch(Number number) const {
+    if (!empty()) __builtin_prefetch(&at(number));
   }
-  bool IsSettled(PendingReply::Number number) {
-    return number < front_number_ || at(number).settled();
+  bool IsSettled(Number number) const { return number < front_number() || at(number).settled(); }
+  Number front_number() const { return slots_.front_number(); }
+  Number end_number() const { return slots_.end_number(); }
+  bool empty() const { return slots_.empty(); }
+  size_t size() const { return slots_.size(); }
+
+  // Of a command that is no scan. Views into the window last until it is next changed.
+  std::string_view LeastKeyOf(const Slot& slot) const {
+    return slot.simple ? BytesAt(slot.key_at, slot.key_size) : slot.request->least_key;
   }
 
-  // The pending reply so far behind the front, if there is one.
-  const PendingReply* Peek(size_t distance) const {
-    return distance < size() ? pending_replies_[distance].get() : nullptr;
+  // For a reply that is known to be about kSmallReplySize at most. `write` is given a buffer.
+  template <class Write>
+  void WriteSmallReply(Slot& slot, Write write) {
+    slot.reply = Slot::Reply::kSmall;
+    slot.reply_at = end_offset();
+    write(bytes_);
+    slot.reply_size = end_offset() - slot.reply_at;
   }
-  PendingReply& front() { return *pending_replies_.front(); }
-  bool empty() const { return pending_replies_.empty(); }
-  size_t size() const { return end_number_ - front_number_; }
-  template <class Visit>
-  void ForEach(Visit visit) {
-    for (const auto& pending_reply : pending_replies_) visit(*pending_reply);
+  // Leaves the buffer empty.
+  void KeepReply(Number number, Buffer& reply);
+  void CopyReply(Number from, Number to);
+  std::string_view SmallReplyOf(const Slot& slot) const {
+    return BytesAt(slot.reply_at, slot.reply_size);
   }
-  // Fetches the first pending replies into the cache, all at once, for a turn that will answer
-  // many.
-  void Warm() const;
-  // For a request that is about to be pushed.
-  void WarmKey(uint64_t hash) const { latest_by_key_hash_.prefetch(hash); }
-  size_t scan_count() const { return scans_.size(); }
+  Buffer TakeLargeReply(Number number);
+  void DropLargeReplies();
+
+  size_t held_size() const {
+    return size() * 2 * sizeof(Slot) + keys_.held_size() + bytes_.size() + large_reply_size_;
+  }
 
  private:
-  void FollowKeys(PendingReply& pending_reply);
-  void FollowOverlaps(PendingReply& later, const Bounds& keys);
-  void Sweep();
+  // A hash of the first `prefix_size_` bytes of a command's keys. Commands whose tags differ cannot
+  // overlap, so a scan looks at few others.
+  using Tag = uint16_t;
+  static constexpr Tag kAnyKeys = 0;  // Its keys differ sooner.
+  static constexpr Tag kNoKeys = 1;
 
-  std::deque<std::unique_ptr<PendingReply>> pending_replies_;
-  PendingReply::Number front_number_ = 0;
-  PendingReply::Number end_number_ = 0;
-  // Popped pending replies stay until they are most of it: one sweep is cheaper than finding each
-  // again.
-  absl::flat_hash_map<uint64_t, PendingReply::Number> latest_by_key_hash_;
-  size_t sweep_size_ = 0;
-  std::vector<const PendingReply*> scans_;
-  std::vector<std::pair<const PendingReply*, Bounds>> long_ones_;  // With the span of their keys.
+  // From `least` up to `bound`.
+  struct Keys {
+    static Keys Of(const Request& request);
+    bool Reaches(std::string_view key) const {
+      return includes_bound ? key <= bound : bound.empty() || key < bound;
+    }
+    bool Overlaps(const Keys& other) const { return Reaches(other.least) && other.Reaches(least); }
+    size_t SharedSize() const;
+
+    std::string_view least;
+    std::string_view bound;
+    bool includes_bound = true;
+  };
+
+  // A scan or a long command.
+  struct Span {
+    Number number = 0;
+    Tag tag = kAnyKeys;
+  };
+
+  uint32_t end_offset() const { return first_offset_ + bytes_.size(); }
+  std::string_view BytesAt(uint32_t offset, size_t size) const {
+    return {bytes_.view().data() + uint32_t{offset - first_offset_}, size};
+  }
+  Keys KeysOf(const Slot& slot) const;
+  Tag TagOf(const Keys& keys) const;
+  void ChoosePrefixSize(const Keys& span);
+  void FollowKeys(const Request& request, Numbers& predecessors);
+  void FollowIfOverlapping(Number earlier, const Keys& keys, Numbers& predecessors) const;
+  void FollowOverlaps(const Keys& keys, Tag tag, Numbers& predecessors) const;
+
+  Ring<Slot> slots_;
+  Ring<Tag> tags_;
+  KeyIndex keys_;
+  // Keys and small replies, as they came. All before the front slot's key has left.
+  Buffer bytes_;
+  uint32_t first_offset_ = 0;
+  const uint64_t seed_;
+  size_t large_reply_size_ = 0;
+  std::vector<Span> spans_;  // In order. Some may have settled.
+  // What the bounds of recent scans had in common.
+  size_t prefix_size_ = 0;
+  size_t next_prefix_size_ = SIZE_MAX;
+  uint64_t span_count_ = 0;
+  absl::flat_hash_map<Number, Buffer> large_replies_;
 };
 
 }  // namespace weir::resp
