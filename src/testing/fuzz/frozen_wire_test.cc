@@ -22,6 +22,7 @@
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/inventory_calls.h"
 #include "protocol/wire/lease_messages.h"
+#include "protocol/wire/load_calls.h"
 #include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
@@ -54,6 +55,7 @@ Lines Messages() {
                      Confirm, HotKeys, Report>();
   schema.AddMessages<WriteBatch, GetBatch, LookupBatch>();
   schema.AddMessages<PreparePurge, Purge>();
+  schema.AddMessages<AwaitLoad, SampleLoad>();
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, AcceptClock,
                      CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,
                      FetchRows>();
