@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "common/base/prefetch.h"
 
@@ -11,20 +13,23 @@ namespace weir {
 
 // Gathers prefetches of scattered places, and issues them back to back. A prefetch holds up the
 // instructions behind it until its page has been looked up. Amid other work each takes 100 to
-// 300 ns for that, and in a burst 15 to 40. See journal/bursts-of-prefetches.md.
+// 300 ns for that, and in a burst 15 to 40. But the processor drops those beyond about 50 lines on
+// their way, so each burst waits for the one before. See journal/bursts-of-prefetches.md.
 class PrefetchBurst {
  public:
-  static constexpr size_t kSize = 16;
-
   // NOLINTNEXTLINE(modernize-use-equals-default): that would let `{}` clear the places.
   PrefetchBurst() {}
   PrefetchBurst(const PrefetchBurst&) = delete;
   ~PrefetchBurst() { Issue(); }
 
-  // Of what is long, only the first few lines. The address need not be valid.
+  // Of what is long, only the first few lines. Unless it is null or empty, its first byte must be
+  // readable for as long as this object lives.
   void Add(const void* start, size_t size = 1) {
+    if (start == nullptr || size == 0) return;
+    size = std::min(size, kFetchedSizeMax);
     places_[count_++] = {static_cast<const char*>(start), size};
-    if (count_ == kSize) Issue();
+    line_count_ += (size + 2 * kCacheLineSize - 2) / kCacheLineSize;
+    if (line_count_ >= kLineCountMax) Issue();
   }
   void Add(std::string_view bytes) { Add(bytes.data(), bytes.size()); }
   template <class T>
@@ -33,16 +38,23 @@ class PrefetchBurst {
   }
 
   void Issue() {
-    const std::span<const Place> places(places_.data(), count_);
-    count_ = 0;
-    for (const Place& place : places) PrefetchLine(place.start);
+    if (count_ == 0) return;
+    const std::span<const Place> places(places_.data(), std::exchange(count_, 0));
+    line_count_ = 0;
+    // It is 0, which the processor knows only once that byte has come.
+    size_t wait = last_ != nullptr ? static_cast<uint8_t>(*last_) : 0;
+    asm("" : "+r"(wait));
+    wait >>= 8;
+    for (const Place& place : places) PrefetchLine(place.start + wait);
     for (const Place& place : places) {
-      if (place.size > 1) Prefetch(place.start, std::min(place.size, kFetchedSizeMax));
+      if (place.size > 1) Prefetch(place.start, place.size, wait);
     }
+    last_ = places.back().start;
   }
 
  private:
   static constexpr size_t kFetchedSizeMax = 8 * kCacheLineSize;
+  static constexpr size_t kLineCountMax = 40;
 
   struct Place {
     const char* start;
@@ -50,7 +62,9 @@ class PrefetchBurst {
   };
 
   size_t count_ = 0;
-  std::array<Place, kSize> places_;
+  size_t line_count_ = 0;  // At most.
+  const char* last_ = nullptr;
+  std::array<Place, kLineCountMax> places_;
 };
 
 }  // namespace weir

@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint64_t kPoolSizeMin = 16 * kMiB;
 constexpr uint64_t kMemtableSizeMin = 64 * kKiB;
+// A sixteenth of the default --range-size. With a smaller share, merges write more.
+constexpr uint64_t kUsualMemtableSize = 256 * kMiB;
 constexpr uint64_t kMemtableSizeMax = kGiB;
 constexpr uint64_t kJournalSizeMin = 4 * kMiB;
 constexpr uint64_t kDiskLimitMin = 4 * kJournalSizeMin;
@@ -57,8 +59,9 @@ absl::StatusOr<MemoryBudgets> PlanMemoryBudgets(const MemoryOptions& options) {
   }
 
   uint64_t log = std::max(pool / 3, std::min(pool / 2, kSmallLogBudget));
-  const uint64_t memtable = options.memtable_size != 0 ? options.memtable_size
-                                                       : std::min({64 * kMiB, log / 4, disk / 16});
+  const uint64_t memtable = options.memtable_size != 0
+                                ? options.memtable_size
+                                : std::min({kUsualMemtableSize, log / 4, disk / 16});
   WEIR_TRY(AtLeast("--memtable-size", memtable, kMemtableSizeMin));
   if (memtable > kMemtableSizeMax) {
     return absl::InvalidArgumentError("--memtable-size must be at most " +

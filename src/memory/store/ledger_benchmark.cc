@@ -141,6 +141,7 @@ void Ledger(benchmark::State& state) {
 BENCHMARK(Ledger)
     ->ArgNames({"live", "memtable", "memory", "read"})
     ->Args({1024, 64, 4096, 1})
+    ->Args({256, 64, 1024, 0})
     ->Args({256, 16, 1024, 1})
     ->Args({256, 4, 1024, 1})
     ->Args({256, 1, 1024, 1})

@@ -84,7 +84,7 @@ void LookupBatch::Begin(Memtables& memtables, LookupSources sources, Answer answ
     in_files_.Add(number);
   };
 
-  const MemtableIndex* const index = memtables.LinkedIndex();
+  const MemtableIndex* const index = memtables.BeginSearches(size_ - first);
   if (index != nullptr) {
     for (size_t i = first; i < size_; ++i) index->PrefetchRoute(items_[i].hash);
     for (size_t i = first; i < size_; ++i) index->PrefetchSlot(items_[i].hash, burst);

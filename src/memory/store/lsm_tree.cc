@@ -64,6 +64,7 @@ class LsmTree final : public Tree {
 
   Lookup Get(std::string_view key, Position at) override {
     interest_.CountRead();
+    memtables_.BeginSearches(1);
     const LookupSources sources{files_, timeline_, reports_, at};
     const uint64_t hash = Hash(key);
     if (const Entry* entry = memtables_.Find(key, hash, at)) return sources.Shown(entry->record());
@@ -246,6 +247,7 @@ class LsmTree final : public Tree {
         Reader reader(file->stats().samples);
         for (Sample sample; reader(sample);) {
           if (!bounds.Contains(sample.key)) continue;
+          memtables_.BeginSearches(1);
           const Entry* entry = memtables_.Find(sample.key, Hash(sample.key), kNewest);
           if (entry == nullptr || entry->version <= sample.version) continue;
           (entry->value() ? hidden.by_values : hidden.by_tombstones) += sample.bytes;

@@ -7,6 +7,7 @@
 namespace weir::replica {
 namespace {
 
+constexpr Duration kDelayQuick = 5ms;
 constexpr Duration kDelayWanted = 10ms;
 constexpr Duration kDelayTolerated = 20ms;
 constexpr int kPausePerDelay = 2;
@@ -52,6 +53,7 @@ void DiskGate::Probe() {
 
 void DiskGate::OnProbed(Duration delay) {
   probing_ = false;
+  quick_ = delay <= kDelayQuick;
   const size_t running_count = std::max(lines_[kFlush].running_count, lines_[kMerge].running_count);
   if (delay <= (mode_ == Mode::kPatient ? kDelayWanted : kDelayTolerated)) {
     window_ = std::max(window_, running_count + 1);

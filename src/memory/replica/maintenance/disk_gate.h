@@ -28,6 +28,9 @@ class DiskGate {
         reads_due_(loop, [this] { AdmitReads(); }) {}
 
   void Pass(Kind kind, Task step);
+  // How many of a job's steps may follow each other on one pass. Each pass costs two wake-ups and
+  // a wait for the loop, so it is several while the journal is quick.
+  size_t steps_per_pass() const { return mode_ == Mode::kOpen || quick_ ? 4 : 1; }
   // Only the steps that report these count as running.
   void OnStepBegun(Kind kind) { ++lines_[kind].running_count; }
   void OnStepEnded(Kind kind);
@@ -53,6 +56,7 @@ class DiskGate {
   Mode mode_ = Mode::kPatient;
   size_t window_ = 1;    // Of each kind.
   Instant clear_until_;  // By the last commit that was timed.
+  bool quick_ = false;   // Likewise.
   bool probing_ = false;
   io::Timer pause_;
   io::Timer reads_due_;

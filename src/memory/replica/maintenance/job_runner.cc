@@ -21,6 +21,17 @@ constexpr Duration kWarningPeriod = 10s;
 Counter postponements("weir_replica_jobs_postponed_total",
                       "Flushes, merges and checkpoints that found no room on the device");
 
+// Blocks.
+absl::StatusOr<store::Job::Progress> TakeSteps(store::Job& job, size_t count) {
+  store::Job::Progress sum;
+  for (; count > 0 && !sum.done; --count) {
+    const absl::StatusOr<store::Job::Progress> step = job.Step();
+    WEIR_TRY(step.status());
+    sum = {sum.bytes + step->bytes, sum.written_bytes + step->written_bytes, step->done};
+  }
+  return sum;
+}
+
 }  // namespace
 
 JobRunner::JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate,
@@ -54,10 +65,11 @@ void JobRunner::Step(std::unique_ptr<Running> running) {
 void JobRunner::StepNow(std::unique_ptr<Running> running) {
   gate_.OnStepBegun(running->kind());
   store::Job* job = running->work.job.get();
+  const size_t count = running->pace_max != 0 ? 1 : gate_.steps_per_pass();
   io::Executor& executor =
       running->is_merge ? node_.environment.mergers : node_.environment.flushers;
   offloader_.Run(
-      executor, [job] { return job->Step(); },
+      executor, [job, count] { return TakeSteps(*job, count); },
       [this, running = std::move(running)](absl::StatusOr<store::Job::Progress> progress) mutable {
         gate_.OnStepEnded(running->kind());
         OnStepped(std::move(running), std::move(progress));

@@ -10,7 +10,7 @@
 namespace weir::replica {
 
 // Carries out the flushes, merges and saves that the JobScheduler has chosen, on its loop. A flush
-// or merge runs a step at a time on a thread, and each step first passes the DiskGate.
+// or merge runs a few steps at a time on a thread, and those first pass the DiskGate.
 class JobRunner {
  public:
   struct Running {

@@ -1,5 +1,7 @@
 #include "memory/store/file/key_index.h"
 
+#include <numeric>
+
 #include "memory/store/record.h"
 
 namespace weir::store {
@@ -20,9 +22,10 @@ size_t CountLess(std::span<const uint64_t> words, uint64_t word) {
 KeyIndex::KeyIndex(std::span<const std::string_view> keys) {
   if (keys.empty()) return;
   prefix_ = keys.front().substr(0, SharedPrefixSize(keys.front(), keys.back()));
-  level_starts_[1] = keys.size() / kStride / kStride;
-  level_starts_[2] = level_starts_[1] + keys.size() / kStride;
-  level_starts_[3] = level_starts_[2] + keys.size();
+  std::array<size_t, kLevelCount> sizes = {};
+  sizes.back() = keys.size();
+  for (; top_ > 0 && sizes[top_] > kTopSizeMax; --top_) sizes[top_ - 1] = sizes[top_] / kStride;
+  std::inclusive_scan(sizes.begin(), sizes.end(), level_starts_.begin() + 1);
   levels_.resize(level_starts_.back());
   for (size_t i = 0; i < keys.size(); ++i) {
     const std::string_view key = keys[i].substr(prefix_.size());
@@ -60,12 +63,14 @@ size_t KeyIndex::memory_bytes() const {
 
 KeyIndex::Search KeyIndex::Begin(std::string_view key, bool with_equal) const {
   const uint64_t word = Abbreviate(key.substr(std::min(key.size(), prefix_.size())));
-  return {.word = with_equal && !IsPartial(word) ? word + 1 : word, .with_equal = with_equal};
+  return {.word = with_equal && !IsPartial(word) ? word + 1 : word,
+          .depth = top_,
+          .with_equal = with_equal};
 }
 
 void KeyIndex::PrefetchTop(PrefetchBurst& burst) const {
   PrefetchLine(prefix_.data());
-  burst.Add(Level(0));
+  burst.Add(Level(top_));
 }
 
 bool KeyIndex::Step(Search& search, const char* beside, PrefetchBurst& burst) const {
@@ -106,7 +111,7 @@ size_t KeyIndex::Count(std::string_view key, Search search, const char* beside) 
 
 std::span<const uint64_t> KeyIndex::StrideOf(const Search& search) const {
   const std::span<const uint64_t> rest = Level(search.depth).subspan(search.first);
-  return search.depth == 0 ? rest : rest.first(std::min(kStride, rest.size()));
+  return search.depth == top_ ? rest : rest.first(std::min(kStride, rest.size()));
 }
 
 void KeyIndex::Descend(Search& search, const char* beside, PrefetchBurst& burst) const {
@@ -117,7 +122,8 @@ void KeyIndex::Descend(Search& search, const char* beside, PrefetchBurst& burst)
   burst.Add(StrideOf(search));
   if (beside == nullptr || search.depth < kLevelCount - 1) return;
   burst.Add(beside + search.first * sizeof(uint32_t), (kStride + 2) * sizeof(uint32_t));
-  if (tail_ends_.size() > size() / 4) burst.Add(tail_counts_.data() + stride);
+  if (tail_ends_.size() > size() / 4 && stride < tail_counts_.size())
+    burst.Add(&tail_counts_[stride]);
 }
 
 size_t KeyIndex::TailRank(size_t index) const {

@@ -48,7 +48,9 @@ class KeyIndex {
 
  private:
   static constexpr size_t kStride = 16;
-  static constexpr size_t kLevelCount = 3;
+  static constexpr size_t kLevelCount = 4;
+  // A level of up to so many words is searched whole, and needs none above it.
+  static constexpr size_t kTopSizeMax = 56;
 
   void Descend(Search& search, const char* beside, PrefetchBurst& burst) const;
   std::span<const uint64_t> Level(size_t depth) const {
@@ -64,6 +66,7 @@ class KeyIndex {
   // every whole stride of the next.
   std::pmr::vector<uint64_t> levels_;
   std::array<uint32_t, kLevelCount + 1> level_starts_ = {};
+  uint8_t top_ = kLevelCount - 1;  // The levels above it are empty.
   // Only keys with partial words have tails. How many do before each stride; empty if none does.
   std::pmr::vector<uint32_t> tail_counts_;
   std::pmr::vector<uint32_t> tail_ends_;

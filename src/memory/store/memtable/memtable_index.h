@@ -11,7 +11,9 @@ namespace weir::store {
 // newest, and chains each to the one before it with that hash. Dropping the oldest memtable only
 // moves the window of numbers that count.
 //
-// Entries are linked into the table a sheet at a time, so that their cache misses overlap.
+// The newest entries are not linked into the table yet. A search reads through a list of their
+// tags, and they are linked only once searches have paid as much as that costs. Linking many at a
+// time is far cheaper for each, as they share the table's pages.
 class MemtableIndex {
  public:
   // The seed varies which keys share a slot.
@@ -20,10 +22,12 @@ class MemtableIndex {
 
   // For each entry, just after it was appended to the memtable, which is the newest.
   void Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash);
-  // Searches require this after the last Add().
-  void LinkAll() {
-    if (unlinked_count_ > 0) LinkLast();
+  // Call it before so many searches.
+  void CountSearches(size_t count) {
+    search_count_ += count;
+    if (search_count_ > kLinkCost) LinkAll();
   }
+  void LinkAll();
 
   // Each of these three starts to fetch what the next needs.
   void PrefetchRoute(uint64_t hash) const { slots_.PrefetchRoute(TagOf(hash)); }
@@ -62,13 +66,17 @@ class MemtableIndex {
   // An entry's skip leads to the newest entry of its chain in an earlier era, so a read at an old
   // position passes a hot key's versions an era at a time.
   static constexpr uint32_t kEraSize = 2048;
+  // Linking an entry costs about as much as passing this many tags.
+  static constexpr size_t kLinkCost = 256;
+  // Bounds a search, and LinkAll() to about half a millisecond.
+  static constexpr size_t kUnlinkedMax = 16384;
 
   struct SheetRef {
     Entry* entries;
     size_t used;
   };
 
-  void LinkLast();
+  uint32_t first_unlinked() const { return window_.end - unlinked_.size(); }
   // The entries have the numbers from `first` on. Their `previous` holds their tag until now.
   void Link(std::span<Entry> entries, uint32_t first);
   uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
@@ -89,7 +97,8 @@ class MemtableIndex {
   // It starts just short of wrapping around, so that wrapping is not a rare event.
   Window window_{0 - kEraSize, 0 - kEraSize};
   SlotDirectory slots_;
-  size_t unlinked_count_ = 0;  // The last sheet's last entries.
+  std::vector<uint16_t> unlinked_;  // A short tag for each of the window's last numbers.
+  size_t search_count_ = 0;         // Since entries were last linked.
   std::deque<std::shared_ptr<Memtable>> memtables_;
 };
 

@@ -27,8 +27,8 @@ void Memtables::Insert(const Record& record, const pool::Block& block) {
   index_->Add(active_, active_->Append(record, hash, block), hash);
 }
 
-const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at, bool missed) {
-  if (LinkedIndex() != nullptr) {
+const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at, bool missed) const {
+  if (index_) {
     probes.Add();
     if (const Entry* entry = missed ? nullptr : index_->Find(key, hash, at)) return entry;
   }

@@ -14,13 +14,14 @@ class Memtables {
   Memtables(Folder& folder, uint64_t seed) : folder_(folder), seed_(seed) {}
 
   void Insert(const Record& record, const pool::Block& block);
-  // Of the entries since the last split, ready for searches; null if there are none.
-  const MemtableIndex* LinkedIndex() {
-    if (index_) index_->LinkAll();
+  // Before so many calls of Find(). The index of the entries since the last split; null if there
+  // are none.
+  const MemtableIndex* BeginSearches(size_t count) {
+    if (index_) index_->CountSearches(count);
     return index_.get();
   }
   // `missed` says that this index is known to lack the key.
-  const Entry* Find(std::string_view key, uint64_t hash, Position at, bool missed = false);
+  const Entry* Find(std::string_view key, uint64_t hash, Position at, bool missed = false) const;
 
   void Rotate();
   // Drops the oldest immutable memtables.

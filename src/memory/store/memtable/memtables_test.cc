@@ -8,8 +8,8 @@
 namespace weir::store {
 namespace {
 
-// The index links its last entries, and scans deal them into stretches, only as reads come. The
-// parameter is the mean number of writes between two reads.
+// The index links entries, and scans deal them into stretches, only as reads come. The parameter is
+// the mean number of writes between two reads.
 class LazyIndexTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(LazyIndexTest, ReadsAgreeWithAMapHoweverRarelyTheyCome) {

@@ -31,23 +31,25 @@ class SlotDirectory {
 
   void PrefetchRoute(uint32_t tag) const { PrefetchLine(routes_.data() + RouteOf(tag)); }
   void PrefetchSlot(uint32_t tag, PrefetchBurst& burst) const {
-    if (!segments_.empty()) burst.Add(&SlotsOf(tag)[tag % kSlotCount]);
-  }
-  // What Exchange() needs beside the slot.
-  void PrefetchSegment(uint32_t tag) const {
-    if (!segments_.empty()) PrefetchLine(&segments_[routes_[RouteOf(tag)].segment]);
+    if (!segments_.empty()) burst.Add(&SlotsOf(tag)[tag % std::tuple_size_v<Slots>]);
   }
   std::pmr::memory_resource* memory() const { return memory_; }
   size_t capacity() const { return segments_.size() * kSlotCount; }
 
  private:
   static constexpr uint32_t kSlotCount = 512;
+  static constexpr uint32_t kLineSlotCount = 8;
 
-  struct Slot {
-    uint32_t tag = 0;
-    uint32_t number = 0;
+  // Its slots fill from the first on. A tag whose line is full goes to the next.
+  struct alignas(kCacheLineSize) Line {
+    std::array<uint32_t, kLineSlotCount> tags = {};
+    std::array<uint32_t, kLineSlotCount> numbers = {};
   };
-  using Slots = std::array<Slot, kSlotCount>;
+  using Slots = std::array<Line, kSlotCount / kLineSlotCount>;
+  struct Slot {
+    uint32_t& tag;
+    uint32_t& number;
+  };
   struct Free {
     void operator()(Slots* slots) const {
       std::pmr::polymorphic_allocator<>(memory).delete_object(slots);
@@ -65,7 +67,7 @@ class SlotDirectory {
     size_t segment;
   };
 
-  static Slot& Probe(Slots& slots, uint32_t tag);
+  static Slot Probe(Slots& slots, uint32_t tag);
   size_t RouteOf(uint32_t tag) const { return uint64_t{tag} >> (32 - depth_); }
   Slots& SlotsOf(uint32_t tag) const { return *routes_[RouteOf(tag)].slots; }
   Segment& SegmentOf(uint32_t tag) { return segments_[routes_[RouteOf(tag)].segment]; }

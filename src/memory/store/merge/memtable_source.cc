@@ -23,7 +23,7 @@ class MemtableSource final : public Source {
     }
     if (next_ >= fetched_) FetchAhead();
     coming_tombstone_ = {};
-    if (const size_t soon = next_ + kStride / 2; soon < settled_ && soon < items_.size()) {
+    if (const size_t soon = next_ + kStride; soon < settled_ && soon < items_.size()) {
       const Entry& entry = EntryOf(items_[soon]);
       if (!entry.value() && !items_[soon].repeats_key) coming_tombstone_ = entry.key();
     }
@@ -33,7 +33,7 @@ class MemtableSource final : public Source {
   }
 
  private:
-  static constexpr size_t kStride = PrefetchBurst::kSize;
+  static constexpr size_t kStride = 8;  // Its lines make about one burst.
   static constexpr size_t kInsertedCountMax = 32;
   static constexpr size_t kRadixCountMin = 256;
 
@@ -54,14 +54,15 @@ class MemtableSource final : public Source {
 
   void FetchAhead() {
     fetched_ = next_ + kStride;
+    PrefetchObjects(Stride(12));
     PrefetchBurst burst;
-    for (const Item& item : Stride(4)) burst.Add(&EntryOf(item));
-    for (const Item& item : Stride(3)) burst.Add(EntryOf(item).key());
+    for (const Item& item : Stride(8)) burst.Add(&EntryOf(item));
+    for (const Item& item : Stride(6)) burst.Add(EntryOf(item).key());
     // Ties are settled only now, when their keys have been fetched anyway.
-    while (settled_ < std::min(next_ + 2 * kStride, items_.size())) {
+    while (settled_ < std::min(next_ + 3 * kStride, items_.size())) {
       settled_ += SettleTie(items_.subspan(settled_));
     }
-    for (const Item& item : Stride(1)) {
+    for (const Item& item : Stride(2)) {
       const std::optional<std::string_view> value = EntryOf(item).value();
       if (value && !item.repeats_key) burst.Add(*value);
     }

@@ -95,7 +95,7 @@ class RunJob::Work {
       }
       WEIR_TRY(source.Advance());
       if (source.record()) {
-        heap_.front().word = WordOf(source, stretch.prefix_size);
+        if (heap_.size() > 1) heap_.front().word = WordOf(source, stretch.prefix_size);
         if (!witness && !source.coming_tombstone().empty()) {
           writer.ExpectTombstone(source.coming_tombstone());
         }

@@ -40,8 +40,8 @@ class Sampler {
   void Offer(const Sample& record, uint64_t hash) {
     ++offered_count_;
     offered_bytes_ += record.bytes;
-    const double priority = Weight(record) / (static_cast<double>(hash & UINT32_MAX) + 1) * 0x1p32;
-    if (priority > threshold_) Keep(record, priority);
+    const double draw = (static_cast<uint32_t>(hash) + 1.0) * 0x1p-32;
+    if (Weight(record) > threshold_ * draw) Keep(record, Weight(record) / draw);
   }
   // One Sample after another. It starts afresh.
   std::string Take();
