@@ -4,6 +4,7 @@
 
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "common/base/fifo.h"
 #include "common/base/slot_table.h"
@@ -17,13 +18,14 @@ namespace {
 // Past this, replies leave early, where the channel's own bound stops the peer.
 constexpr size_t kHeldBytesMax = 4 * kMiB;
 constexpr size_t kHeldRepliesMax = 65536;
-// Past this, a connection's batches share the next call, so a stalled disk costs no memory.
+// Past this, batches share the next call, so a stalled disk costs no memory.
 constexpr size_t kDurabilityCallsMax = 1024;
 // Under load, a batch's reply waits to share a packet with the disk's news: for so many turns of a
-// busy loop, or as long as it may if the batch shows that its owner is busy.
+// busy loop, or as long as it may if a large batch has just shown that owners are busy.
 constexpr int kDiskWaitTurnCount = 3;
 constexpr Duration kDiskWaitMax = 1500us;
 constexpr size_t kBusyBatchSize = 4 * kKiB;
+constexpr Duration kBusyMemory = 10ms;
 // For pacing. The count of verbs would not do: it falls as the owners' turns grow longer.
 constexpr size_t kRequestSize = 256;
 
@@ -138,82 +140,102 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   absl::AnyInvocable<void(bool)> deliver_;
 };
 
-class Connection final : rpc::Channel::Receiver {
+// One call to the disk serves the batches of a turn, whatever their connections. So one commit
+// takes them all, and the replies to a node's lanes come in one turn and share a packet.
+class LoopVerbServer final : public VerbServer {
  public:
-  Connection(const Context& context, std::unique_ptr<io::Stream> stream)
-      : context_(context),
-        channel_(std::move(stream), rpc::Channel::Role::kServes, *this),
-        replies_(context, channel_),
-        mailbox_(std::make_shared<Mailbox>(context.loop, [this](bool ok) { OnDurable(ok); })) {}
-  ~Connection() { mailbox_->Close(); }
+  explicit LoopVerbServer(Context context)
+      : context_(std::move(context)),
+        mailbox_(std::make_shared<Mailbox>(context_.loop, [this](bool ok) { OnDurable(ok); })) {}
+  ~LoopVerbServer() override { mailbox_->Close(); }
 
-  // The task destroys the connection.
-  void set_on_close(Task on_close) { on_close_ = std::move(on_close); }
+  void Accept(std::unique_ptr<io::Stream> stream) override {
+    const auto id = connections_.Add(*this, std::move(stream));
+    connections_[id].id = id;
+  }
 
  private:
-  bool OnFrame(std::string_view batch) override {
+  struct Connection final : rpc::Channel::Receiver {
+    Connection(LoopVerbServer& owner, std::unique_ptr<io::Stream> stream)
+        : server(owner),
+          channel(std::move(stream), rpc::Channel::Role::kServes, *this),
+          replies(owner.context_, channel) {}
+
+    bool OnFrame(std::string_view batch) override { return server.Execute(*this, batch); }
+    void OnClose(const absl::Status& /*reason*/) override { server.Remove(*this); }
+
+    LoopVerbServer& server;
+    uint64_t id = 0;
+    rpc::Channel channel;
+    DelayLine replies;
+    size_t batches_without_call = 0;
+  };
+
+  // A connection's part in a call to the disk.
+  struct Waiter {
+    uint64_t connection = 0;
+    size_t batch_count = 0;
+  };
+
+  bool Execute(Connection& connection, std::string_view batch) {
     context_.loop.CountRequest(batch.size() / kRequestSize);
+    if (batch.size() >= kBusyBatchSize) busy_until_ = context_.loop.now() + kBusyMemory;
     BatchOutcome outcome = {};
-    replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
+    connection.replies.Add(ReplyKind::kExecuted, [&](Buffer& results) {
       outcome = ExecuteBatch(context_.regions, batch, context_.loop.ExactNow(), results);
-      const Duration patience =
-          batch.size() >= kBusyBatchSize
-              ? kDiskWaitMax
-              : std::min(kDiskWaitTurnCount * context_.loop.spacing(), kDiskWaitMax);
-      return outcome == BatchOutcome::kAwaitsDisk ? patience : 0ns;
+      if (outcome != BatchOutcome::kAwaitsDisk) return 0ns;
+      if (context_.loop.now() < busy_until_) return kDiskWaitMax;
+      return std::min(kDiskWaitTurnCount * context_.loop.spacing(), kDiskWaitMax);
     });
-    if (outcome == BatchOutcome::kAwaitsDisk) ++batches_without_call_;
+    if (outcome == BatchOutcome::kAwaitsDisk && connection.batches_without_call++ == 0) {
+      without_call_.push_back(connection.id);
+    }
     turn_end_.Schedule();
     return outcome != BatchOutcome::kMalformed;
   }
 
-  void OnClose(const absl::Status& /*reason*/) override {
+  void Remove(const Connection& connection) {
     context_.after_batches();
-    std::exchange(on_close_, nullptr)();
+    std::erase(without_call_, connection.id);
+    connections_.Remove(connection.id);
   }
 
-  // Not sooner, so that one commit takes the batches of all connections.
   void EndTurn() {
     CallDisk();
     context_.after_batches();
   }
 
   void CallDisk() {
-    if (batches_without_call_ == 0 || batches_by_call_.size() == kDurabilityCallsMax) return;
-    batches_by_call_.Push(std::exchange(batches_without_call_, 0));
+    if (without_call_.empty() || waiters_by_call_.size() == kDurabilityCallsMax) return;
+    for (const uint64_t id : without_call_) {
+      waiters_.Push({id, std::exchange(connections_[id].batches_without_call, 0)});
+    }
+    waiters_by_call_.Push(without_call_.size());
+    without_call_.clear();
     context_.when_durable([mailbox = mailbox_](bool durable) { mailbox->Put(durable); });
   }
 
   void OnDurable(bool durable) {
-    replies_.Add(ReplyKind::kFlushed, [&](Buffer& body) {
-      Encode(body, durable, batches_by_call_.Pop());
-      return 0ns;
-    });
+    for (size_t left = waiters_by_call_.Pop(); left > 0; --left) {
+      const Waiter waiter = waiters_.Pop();
+      Connection* connection = connections_.Find(waiter.connection);
+      if (connection == nullptr) continue;
+      connection->replies.Add(ReplyKind::kFlushed, [&](Buffer& body) {
+        Encode(body, durable, waiter.batch_count);
+        return 0ns;
+      });
+    }
     CallDisk();
   }
 
-  const Context& context_;
-  rpc::Channel channel_;
-  DelayLine replies_;
-  std::shared_ptr<Mailbox> mailbox_;
-  Fifo<size_t> batches_by_call_;
-  size_t batches_without_call_ = 0;
-  io::Deferred turn_end_{context_.loop, [this] { EndTurn(); }};
-  Task on_close_;
-};
-
-class LoopVerbServer final : public VerbServer {
- public:
-  explicit LoopVerbServer(Context context) : context_(std::move(context)) {}
-
-  void Accept(std::unique_ptr<io::Stream> stream) override {
-    const auto id = connections_.Add(context_, std::move(stream));
-    connections_.Find(id)->set_on_close([this, id] { connections_.Remove(id); });
-  }
-
- private:
   const Context context_;
+  std::shared_ptr<Mailbox> mailbox_;
   SlotTable<Connection> connections_;
+  Instant busy_until_;
+  std::vector<uint64_t> without_call_;
+  Fifo<Waiter> waiters_;
+  Fifo<size_t> waiters_by_call_;
+  io::Deferred turn_end_{context_.loop, [this] { EndTurn(); }};
 };
 
 }  // namespace
