@@ -34,6 +34,11 @@ constexpr Duration kHungUpPatience = 250ms;
 // Unsent replies and waiting commands that stop a connection while the lane is short of memory.
 constexpr size_t kThriftyUnsentSize = 64 * kKiB;
 
+// Of a command, and of input for which it pays to fetch the window's index first.
+constexpr size_t kUsualSize = 128;
+constexpr size_t kWarmingSize = 4 * kKiB;
+constexpr size_t kPrefetchDistance = kKiB;
+
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
@@ -185,6 +190,8 @@ void Connection::ReleaseReserve() {
 // Nothing points into the input afterwards.
 Connection::Wait Connection::RunCommands(std::string_view& input,
                                          ConnectionScheduler::Visit& visit) {
+  if (input.size() >= kWarmingSize)
+    pipeline_.Warm(std::min(input.size() / kUsualSize, visit.time_left()));
   const Wait wait = BeginCommands(input, visit);
   if (next_ && !next_->plan.empty()) next_->Detach();
   pipeline_.EndRun();
@@ -204,6 +211,8 @@ Connection::Wait Connection::BeginCommands(std::string_view& input,
       const size_t size_before = input.size();
       if (!Parse(input)) break;
       const size_t size = size_before - input.size();
+      // Input that has waited is out of the cache.
+      if (input.size() > kPrefetchDistance) PrefetchHead(input.substr(0, size), kPrefetchDistance);
       visit.CountCommand(size, /*is_light=*/!next_ || next_->is_simple());
       if (!next_) continue;
       if (next_->is_long()) visit.CountLongStep();

@@ -50,10 +50,15 @@ ConnectionScheduler::Visit::Visit(ConnectionScheduler& connection_scheduler, Mem
                     ? kModestEffort
                 : is_calm ? kLoneEffortMax
                           : kSharedEffortMax;
+  checked_effort_ = kModestEffort;
   connection_scheduler.effort_ += kVisitEffort;
 }
 
-bool ConnectionScheduler::Visit::AwaitTurn() {
+// The loop gives the answers only a share of each turn. If more commands were begun than that
+// finishes, all windows would fill with answers that wait to be read.
+bool ConnectionScheduler::Visit::CheckTime() {
+  checked_effort_ = std::min(effort_ + kModestEffort, effort_max_);
+  if (effort_ < effort_max_ && !connection_scheduler_.loop_.ShareIsUsed()) return true;
   connection_scheduler_.Call(member_);
   return false;
 }
@@ -136,6 +141,7 @@ void ConnectionScheduler::Serve() {
     Member& member = *awaiting_turn_.front();
     member.for_turn_.Leave();
     member.OnCalled();
+    if (loop_.ShareIsUsed()) break;
   }
   if (!awaiting_turn_.empty()) timer_.Within(0ns);
   // Or a paced loop would sleep between turns, however long the queue is.

@@ -50,7 +50,9 @@ class ConnectionScheduler {
     Visit(ConnectionScheduler& connection_scheduler, Member& member);
 
     // Each of these calls the member later if it says no.
-    bool HasTime() { return effort_ < effort_max_ || AwaitTurn(); }
+    bool HasTime() { return effort_ < checked_effort_ || CheckTime(); }
+    // In simple commands.
+    size_t time_left() const { return effort_max_ - std::min(effort_, effort_max_); }
     bool HasTimeForLongStep();
     bool Admits(size_t own_load, size_t load) {
       return load <= kSmallLoad || AdmitsLarge(own_load, load);
@@ -65,7 +67,7 @@ class ConnectionScheduler {
     void CountLongStep();
 
    private:
-    bool AwaitTurn();
+    bool CheckTime();
     bool AdmitsLarge(size_t own_load, size_t load);
     void Spend(size_t effort) {
       effort_ += effort;
@@ -76,6 +78,7 @@ class ConnectionScheduler {
     Member& member_;
     size_t effort_ = 0;
     size_t effort_max_ = 0;
+    size_t checked_effort_ = 0;  // Up to which it has time in any case.
   };
 
   ConnectionScheduler(io::Loop& loop, size_t in_flight_count_max)

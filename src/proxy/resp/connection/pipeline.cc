@@ -32,6 +32,8 @@ constexpr size_t kGatheredCountMax = 64;
 constexpr size_t kGatheredSizeMax = 32 * kKiB;
 // Since their arrival, so that gathering makes no write late.
 constexpr Duration kGatherPatience = 30ms;
+// Slots are fetched so far ahead of their use.
+constexpr size_t kLookahead = 6;
 // Replies are added to one piece of the output until it has this much.
 constexpr size_t kOutputPieceSize = 256 * kKiB;
 
@@ -194,12 +196,17 @@ size_t Pipeline::LoadOf(const Request& request) const {
 
 void Pipeline::Advance() {
   const size_t held_size_max = window_.held_size() + kTurnCopySizeMax;
-  for (Follower& follower : followers_) {
+  for (size_t index = 0; index < followers_.size(); ++index) {
+    if (index + kLookahead < followers_.size()) {
+      const Follower& soon = followers_[index + kLookahead];
+      window_.Prefetch(soon.number);
+      if (!soon.predecessors.empty()) window_.Prefetch(soon.predecessors.front());
+    }
     if (window_.held_size() > held_size_max) {
       advance_timer_.After(0ns);
       return sink_.OnProgress();
     }
-    Review(follower);
+    Review(followers_[index]);
   }
   std::erase_if(followers_, [](const Follower& follower) { return follower.predecessors.empty(); });
   Retire();
@@ -608,10 +615,13 @@ void Pipeline::Retire() {
   }
   if (gather_timer_.armed()) gather_timer_.Cancel();
   if (window_.empty() || !window_.at(window_.front_number()).settled()) return;
+  window_.NotePeak();
   ReplyReserve* const reserve = sink_.reserve();
   Buffer* out = nullptr;
   do {
     Slot& slot = window_.at(window_.front_number());
+    window_.Prefetch(window_.front_number() + 2 * kLookahead);
+    window_.PrefetchReply(window_.front_number() + kLookahead);
     if (out == nullptr || out->size() >= kOutputPieceSize) out = &sink_.Output();
     switch (slot.reply) {
       case Reply::kOk:
@@ -625,6 +635,7 @@ void Pipeline::Retire() {
         break;
       case Reply::kSmall:
         out->Append(window_.SmallReplyOf(slot));
+        out->PrefetchRoom(slot.reply_size);
         break;
       case Reply::kLarge: {
         Buffer reply = window_.TakeLargeReply(window_.front_number());

@@ -72,6 +72,8 @@ class Pipeline final : client::Completion {
     ++batch_;
     if (connection_scheduler_.overload().active(loop_.now())) Limit();
   }
+  // Before about so many requests.
+  void Warm(size_t count) const { window_.Warm(count); }
   // Requires that a request with a plan has been described. `load` is from LoadOf().
   void Submit(std::unique_ptr<Request> request, size_t load = 0);
   // Must follow Submit() in the same turn, while the input that the requests point into is still
@@ -122,10 +124,9 @@ class Pipeline final : client::Completion {
   // Whether another request may be submitted. Its memory, with an estimate for the replies that
   // are still to come, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
-    return unanswered_count_ + planless_count_ < kRequestCountMax &&
-           window_.size() < kWindowSizeMax && scan_count_ < kScanCountMax &&
-           expected_size_ + held_size() < size_max && load_ < kLoadMax &&
-           (!IsLimited() || load_limit_.HasRoom(load_)) &&
+    return unanswered_count_ + planless_count_ < kRequestCountMax && window_.HasRoom() &&
+           scan_count_ < kScanCountMax && expected_size_ + held_size() < size_max &&
+           load_ < kLoadMax && (!IsLimited() || load_limit_.HasRoom(load_)) &&
            connection_scheduler_.HasRoomBeside(unanswered_count_);
   }
 
@@ -133,7 +134,6 @@ class Pipeline final : client::Completion {
   using Number = Slot::Number;
 
   static constexpr size_t kRequestCountMax = 4096;
-  static constexpr size_t kWindowSizeMax = 30'000;
   static constexpr size_t kScanCountMax = 64;
   static constexpr size_t kLoadMax = 2 * kMiB;
 
@@ -226,7 +226,7 @@ class Pipeline final : client::Completion {
   uint64_t party_ = loop_.Random();
   lease::Progress progress_{options_.origin != nullptr ? options_.origin->lease_periods.length()
                                                        : 0ns};
-  Window window_{party_};
+  Window window_{loop_};
   // In order. Nothing is retired before they have been reviewed, so a rider's leader is always
   // there.
   std::vector<Follower> followers_;

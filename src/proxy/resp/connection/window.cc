@@ -1,6 +1,7 @@
 #include "proxy/resp/connection/window.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/base/check.h"
 #include "common/base/hash.h"
@@ -11,6 +12,7 @@ namespace {
 // What an idle connection keeps.
 constexpr size_t kKeptCount = 32;
 constexpr size_t kKeptSize = 8 * kKiB;
+constexpr Duration kTrimPeriod = 100ms;
 // The tags may all have to be made anew after so many scans.
 constexpr uint64_t kPrefixPeriod = 16;
 // Tags are compared so many at a time, without a branch.
@@ -72,12 +74,40 @@ void Window::Pop() {
   tags_.Pop();
   const uint32_t offset = empty() ? end_offset() : at(front_number()).key_at;
   bytes_.Consume(uint32_t{offset - std::exchange(first_offset_, offset)});
-  if (!empty()) return;
-  slots_.Trim(kKeptCount);
-  tags_.Trim(kKeptCount);
-  keys_.Trim(kKeptCount);
-  if (bytes_.capacity() > kKeptSize) bytes_ = Buffer();
-  if (large_replies_.capacity() > kKeptCount) DropLargeReplies();
+}
+
+void Window::NotePeak() {
+  peak_count_ = std::max(peak_count_, size());
+  peak_key_count_ = std::max(peak_key_count_, keys_.size());
+  peak_size_ = std::max(peak_size_, bytes_.size());
+  if (!trim_timer_.armed() && IsLarge()) trim_timer_.After(kTrimPeriod);
+}
+
+bool Window::IsLarge() const {
+  return std::max({slots_.capacity(), keys_.capacity(), large_replies_.capacity()}) > kKeptCount ||
+         bytes_.capacity() > kKeptSize;
+}
+
+// Room that is not needed is memory that nobody counts, and it makes all that is used leave the
+// cache sooner.
+void Window::Trim() {
+  const auto room_for = [](size_t peak) { return peak == 0 ? 0 : std::bit_ceil(peak + peak / 2); };
+  if (const size_t count = room_for(std::max(std::exchange(peak_count_, 0), size()));
+      count < slots_.capacity()) {
+    slots_.Resize(count);
+    tags_.Resize(count);
+  }
+  if (const size_t count = room_for(std::max(std::exchange(peak_key_count_, 0), keys_.size()));
+      count < keys_.capacity()) {
+    keys_.Resize(count);
+  }
+  if (4 * std::max(std::exchange(peak_size_, 0), bytes_.size()) < bytes_.capacity()) {
+    Buffer bytes;
+    bytes.Append(bytes_.view());
+    bytes_ = std::move(bytes);
+  }
+  if (large_replies_.empty()) DropLargeReplies();
+  if (IsLarge()) trim_timer_.After(kTrimPeriod);
 }
 
 void Window::KeepReply(Number number, Buffer& reply) {
@@ -142,9 +172,8 @@ void Window::ChoosePrefixSize(const Keys& span) {
 void Window::FollowKeys(const Request& request, Numbers& predecessors) {
   const Number number = end_number();
   for (const Operation& step : request.plan.steps) {
-    const std::optional<uint32_t> distance = keys_.Add(Hash(step.key, seed_), number);
-    if (distance > 0U && !at(number - *distance).settled())
-      predecessors.push_back(number - *distance);
+    const uint16_t distance = keys_.Add(Hash(step.key, seed_), number);
+    if (distance > 0 && !at(number - distance).settled()) predecessors.push_back(number - distance);
   }
   if (predecessors.size() < 2) return;
   std::ranges::sort(predecessors);

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "common/io/loop/loop.h"
 #include "proxy/resp/connection/key_index.h"
 #include "proxy/resp/connection/ring.h"
 #include "proxy/resp/connection/slot.h"
@@ -20,13 +21,22 @@ class Window {
 
   static constexpr size_t kSmallReplySize = 4 * kKiB;
 
-  explicit Window(uint64_t seed) : seed_(seed) {}
+  explicit Window(io::Loop& loop) : seed_(loop.Random()), trim_timer_(loop, [this] { Trim(); }) {}
+
+  // Whether any further request fits.
+  bool HasRoom() const {
+    return size() < kSizeMax && keys_.size() + Request::kLongCount < KeyIndex::kCountMax;
+  }
+  // Before about so many commands are pushed.
+  void Warm(size_t count) const { keys_.Warm(count); }
 
   // Gives a request that has been described the next slot, and lists its predecessors: for each of
   // its keys the latest command that names it, and every command that overlaps it where either is a
   // scan or long. A false match, between hashes or with the gaps among a request's keys, only costs
   // a wait. Unless the command is simple, its slot must keep the request until it has settled.
   Slot& Push(const Request& request, Numbers& predecessors);
+  // Before some are popped. Memory is given back once the peaks have been low for a while.
+  void NotePeak();
   // Requires that its reply has been taken, and its request.
   void Pop();
 
@@ -34,7 +44,11 @@ class Window {
   Slot& at(Number number) { return slots_[number]; }
   const Slot& at(Number number) const { return slots_[number]; }
   void Prefetch(Number number) const {
-    if (!empty()) __builtin_prefetch(&at(number));
+    if (!empty()) PrefetchLine(&at(number));
+  }
+  void PrefetchReply(Number number) const {
+    if (number < end_number() && at(number).reply == Slot::Reply::kSmall)
+      PrefetchHead(SmallReplyOf(at(number)));
   }
   bool IsSettled(Number number) const { return number < front_number() || at(number).settled(); }
   Number front_number() const { return slots_.front_number(); }
@@ -54,6 +68,7 @@ class Window {
     slot.reply_at = end_offset();
     write(bytes_);
     slot.reply_size = end_offset() - slot.reply_at;
+    bytes_.PrefetchRoom(slot.reply_size);
   }
   // Leaves the buffer empty.
   void KeepReply(Number number, Buffer& reply);
@@ -69,6 +84,8 @@ class Window {
   }
 
  private:
+  static constexpr size_t kSizeMax = 32'000;
+
   // A hash of the first `prefix_size_` bytes of a command's keys. Commands whose tags differ cannot
   // overlap, so a scan looks at few others.
   using Tag = uint16_t;
@@ -99,6 +116,8 @@ class Window {
   std::string_view BytesAt(uint32_t offset, size_t size) const {
     return {bytes_.view().data() + uint32_t{offset - first_offset_}, size};
   }
+  void Trim();
+  bool IsLarge() const;
   Keys KeysOf(const Slot& slot) const;
   Tag TagOf(const Keys& keys) const;
   void ChoosePrefixSize(const Keys& span);
@@ -120,6 +139,11 @@ class Window {
   size_t next_prefix_size_ = SIZE_MAX;
   uint64_t span_count_ = 0;
   absl::flat_hash_map<Number, Buffer> large_replies_;
+  // Since the last Trim().
+  size_t peak_count_ = 0;
+  size_t peak_key_count_ = 0;
+  size_t peak_size_ = 0;
+  io::Timer trim_timer_;
 };
 
 }  // namespace weir::resp

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "proxy/resp/test_rig.h"
+
 namespace weir::resp {
 namespace {
 
@@ -37,7 +39,8 @@ std::vector<uint64_t> PushScan(Window& window, const Bounds& bounds) {
 TEST(Window, ALongCommandIsOrderedWithAllKeysFromItsLeastToItsGreatest) {
   std::vector<std::string_view> keys(Request::kLongCount, "b");
   keys.front() = "d";
-  Window window(1);
+  ManualLoop loop;
+  Window window(loop);
   for (const std::string_view key : {"a", "b", "c", "e"}) PushDelete(window, {key});
   EXPECT_THAT(PushDelete(window, keys), UnorderedElementsAre(1, 2));
   EXPECT_THAT(PushDelete(window, {"b"}), UnorderedElementsAre(1, 4));
@@ -46,6 +49,17 @@ TEST(Window, ALongCommandIsOrderedWithAllKeysFromItsLeastToItsGreatest) {
   EXPECT_THAT(PushDelete(window, keys), UnorderedElementsAre(1, 2, 4, 5, 6));
   while (!window.empty()) window.Pop();
   EXPECT_THAT(PushDelete(window, {"b"}), IsEmpty());
+}
+
+TEST(Window, NumbersMayPassSixteenBits) {
+  ManualLoop loop;
+  Window window(loop);
+  for (uint64_t number = 0; number < 140'000; ++number) {
+    if (window.size() == 3001) window.Pop();
+    const std::string key = std::to_string(number % 3000);
+    ASSERT_EQ(PushDelete(window, {key}),
+              number < 3000 ? std::vector<uint64_t>() : std::vector{number - 3000});
+  }
 }
 
 // Whatever the scans have in common, and however the rings grow and wrap.
@@ -61,7 +75,8 @@ TEST(Window, PredecessorsAreThoseThatAPlainSearchFinds) {
       for (char& letter : letters) letter = static_cast<char>('a' + random() % 3);
       return letters;
     };
-    Window window(seed);
+    ManualLoop loop;
+    Window window(loop);
     std::vector<Command> commands;
     while (commands.size() < 1500) {
       const bool is_scan = random() % 8 == 0;
@@ -81,7 +96,9 @@ TEST(Window, PredecessorsAreThoseThatAPlainSearchFinds) {
                   testing::UnorderedElementsAreArray(expected));
       commands.push_back(command);
       if (random() % 100 > 0) continue;
+      window.NotePeak();
       for (uint64_t count = random() % (window.size() + 1); count > 0; --count) window.Pop();
+      for (uint64_t count = random() % 3; count > 0; --count) loop.Turn(1s);
     }
   }
 }
