@@ -206,7 +206,7 @@ class Reads {
     void Report(const typename Question<Request>::Result& result, Link* link) override {
       done_(result, link);
     }
-    void Foresee() override {
+    void ForeseeAnswer() override {
       if constexpr (requires { done_.Foresee(); }) done_.Foresee();
     }
 

@@ -14,6 +14,8 @@ namespace {
 using rpc::Code;
 
 constexpr Duration kTick = 4ms;
+// So many calls take their cache misses side by side as they begin.
+constexpr size_t kFreshCountMax = 16;
 // A longer gap between two ticks counts as this long.
 constexpr Duration kStallMax = 100ms;
 constexpr Duration kInattentionMax = 2 * kTick;
@@ -55,6 +57,7 @@ bool Dispatcher::ShedsUnderOverload(std::string_view key) {
   const Target target = locator_.QuickTarget(key);
   if (target.link == nullptr || target.link->in_flight == nullptr) return false;
   InFlight& lane = *target.link->in_flight;
+  if (fresh_.empty()) attempt_time_ = AttentiveTime();
   if (!AddsToBacklog(lane, Flows::FlowOf(party_, target.range))) return false;
   const Instant now = loop_.now();
   if (!lane.send_queue.Sheds(now) && (!lane.credit.needed(now) || lane.credit.TrySpend()))
@@ -73,12 +76,26 @@ void Dispatcher::Start(PendingCall& pending_call) {
     last_tick_ = loop_.now();
     tick_timer_.After(kTick);
   }
-  const Target target = locator_.QuickTarget(pending_call.key_);
-  target.link ? TrySend(pending_call, target)
-              : TrySend(pending_call, locator_.PathOf(pending_call.key_));
-  if (pending_call.frame_ != nullptr) return;
-  Wait(pending_call);
-  locator_.Search();
+  if (fresh_.empty()) {
+    attempt_time_ = AttentiveTime();
+    close_all_.Schedule();
+  }
+  fresh_.push_back(&pending_call);
+  if (fresh_.size() == kFreshCountMax) BeginFresh();
+}
+
+void Dispatcher::BeginFresh() {
+  for (PendingCall* pending_call : fresh_) pending_call->ForeseeBegin();
+  const size_t waiting_count = waiting_.size();
+  for (PendingCall* pending_call : fresh_) {
+    pending_call->Begin();
+    const Target target = locator_.QuickTarget(pending_call->key_);
+    target.link ? TrySend(*pending_call, target)
+                : TrySend(*pending_call, locator_.PathOf(pending_call->key_));
+    if (pending_call->frame_ == nullptr) Wait(*pending_call);
+  }
+  fresh_.clear();
+  if (waiting_.size() > waiting_count) locator_.Search();
 }
 
 Duration Dispatcher::AttentiveTime() const {
@@ -151,6 +168,7 @@ void Dispatcher::Review() {
   last_review_ = loop_.now();
   reviewed_count_ = 0;
   CloseAll();
+  attempt_time_ = AttentiveTime();
   for (InFlight& lane : lanes_) Review(lane);
   // Callbacks add pending calls, which are left for the next review, but finish none except their
   // own.
@@ -242,7 +260,7 @@ bool Dispatcher::AddsToBacklog(const InFlight& lane, Flows::Flow flow) const {
   if (shedding_ == Shedding::kOff) return !lane.flows.IsModest(flow);
   const Duration age = closed_loop_.detected() ? kClosedLoopBacklogAge : kBacklogAge;
   return pending_call_count_ > kModestPendingCallCount && lane.oldest() != nullptr &&
-         AttentiveTime() - lane.oldest()->opened >= age && !lane.flows.IsModest(flow);
+         attempt_time_ - lane.oldest()->opened >= age && !lane.flows.IsModest(flow);
 }
 
 void Dispatcher::GiveUp(PendingCall& pending_call, Code code, std::string_view why) {

@@ -67,7 +67,7 @@ class Dispatcher {
     closed_loop_.OnIssued(loop_.now(), pending_call_count_ + refused_count);
     return any_overloaded_ && allows_shedding_ && ShedsUnderOverload(key);
   }
-  // Runs no callback of any pending call but those that prepare and send it.
+  // The call begins within this turn, together with a few others. None ends inside this.
   void Start(PendingCall& pending_call);
   // Sends a frame as a batch with that header. `item_of` takes each of its calls, as a Call.
   template <class Call, class Batch, class ItemOf>
@@ -98,6 +98,7 @@ class Dispatcher {
  private:
   // In dispatcher.cc: patience, routes and overload.
   bool ShedsUnderOverload(std::string_view key);
+  void BeginFresh();
   void ReviewBy(Instant deadline);
   Duration AttentiveTime() const;
   void Tick();
@@ -140,6 +141,7 @@ class Dispatcher {
   bool allows_shedding_ = shedding_ == Shedding::kOn;
   Locator locator_;
   std::deque<InFlight> lanes_;
+  std::vector<PendingCall*> fresh_;  // They have been started, and have yet to begin.
   std::vector<InFlight*> open_lanes_;  // All that have open frames.
   std::list<Frame> spare_frames_;
   std::tuple<wire::ItemWriter<wire::WriteBatch::Item>, wire::ItemWriter<wire::GetBatch::Item>>
@@ -156,6 +158,7 @@ class Dispatcher {
   Duration clock_{};
   // Measures owners' delays. It skips far more, as a program may be slow to poll for answers.
   Duration attentive_clock_{};
+  Duration attempt_time_{};  // By that clock, for all the attempts that are begun together.
   uint64_t party_ = 0;
   Instant last_tick_;
   Instant last_review_;

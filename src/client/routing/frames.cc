@@ -26,9 +26,10 @@ constexpr Duration kExcusedWaitMin = 150ms;
 // So that a batch which is refused again and again comes to an end.
 constexpr uint32_t kExcusedAttemptsMax = 8;
 constexpr size_t kSpareCountMax = 512;
-// A call has left the cache by the time of its answer. So many take their misses side by side.
-constexpr size_t kPrefetchedCount = 16;
-constexpr size_t kPrefetchedSize = 5 * kCacheLineSize;
+// A call has left the cache by the time of its answer. It is fetched so many answers ahead, and
+// what it points to half as many.
+constexpr size_t kPrefetchDistance = 6;
+constexpr size_t kPrefetchedSize = 4 * kCacheLineSize;
 
 Counter sent_frames("weir_client_frames_total",
                     "Groups of attempts that were sent to an owner together.");
@@ -97,7 +98,7 @@ Frame& Dispatcher::FrameFor(InFlight& lane, const Frame::Header& header) {
                   .place = std::prev(lane.open.end()),
                   .header = header,
                   .calls = std::move(frame.calls),
-                  .opened = AttentiveTime(),
+                  .opened = attempt_time_,
                   .queued_since = clock_};
 }
 
@@ -108,6 +109,7 @@ void Dispatcher::Advance(Frame& frame, Stage stage) {
 }
 
 void Dispatcher::CloseAll() {
+  BeginFresh();
   for (InFlight* lane : open_lanes_) {
     while (!lane->open.empty()) Close(lane->open.front());
   }
@@ -177,6 +179,7 @@ void Dispatcher::OnAnswers(Frame& frame, const rpc::Result<wire::Answers>& resul
 
 bool Dispatcher::ReadAnswers(const Frame& frame, std::string_view bytes) {
   answers_.clear();
+  PrefetchObjects(std::span(frame.calls));
   for (Reader reader(bytes); !reader.done();) {
     if (answers_.size() == frame.calls.size()) return false;
     wire::Answer& answer = answers_.emplace_back();
@@ -186,21 +189,21 @@ bool Dispatcher::ReadAnswers(const Frame& frame, std::string_view bytes) {
 }
 
 void Dispatcher::HandOutAnswers(Frame& frame) {
-  for (size_t next = 0; next < answers_.size(); next += kPrefetchedCount) {
-    const auto some =
-        std::span(answers_).subspan(next, std::min(kPrefetchedCount, answers_.size() - next));
-    // Those that were abandoned have no call.
-    const auto for_each = [&](const auto& visit) {
-      for (const wire::Answer& answer : some) {
-        if (PendingCall* pending_call = frame.calls[answer.index]) visit(*pending_call, answer);
-      }
-    };
-    for_each([](PendingCall& call, const auto& /*answer*/) { Prefetch(&call, kPrefetchedSize); });
-    for_each([](PendingCall& call, const auto& /*answer*/) { call.Foresee(); });
-    for_each([&](PendingCall& call, const wire::Answer& answer) {
-      EndAnswered(call, answer.code);
-      call.OnAnswer(frame.lane->link, answer.code, answer.body);
-    });
+  // Those that were abandoned have no call.
+  const auto call_at = [&](size_t place) {
+    return place < answers_.size() ? frame.calls[answers_[place].index] : nullptr;
+  };
+  for (size_t next = 0, fetched = 0, foreseen = 0; next < answers_.size(); ++next) {
+    for (; fetched <= next + kPrefetchDistance; ++fetched) {
+      if (const PendingCall* far = call_at(fetched)) Prefetch(far, kPrefetchedSize);
+    }
+    for (; foreseen <= next + kPrefetchDistance / 2; ++foreseen) {
+      if (PendingCall* near = call_at(foreseen)) near->ForeseeAnswer();
+    }
+    if (PendingCall* pending_call = call_at(next)) {
+      EndAnswered(*pending_call, answers_[next].code);
+      pending_call->OnAnswer(frame.lane->link, answers_[next].code, answers_[next].body);
+    }
   }
 }
 

@@ -71,6 +71,9 @@ class PendingCall {
   explicit PendingCall(Patience patience) : patience_(patience) {}
   ~PendingCall() = default;
 
+  // Both run once, in the order of issue and before anything else. The first only prefetches.
+  virtual void ForeseeBegin() {}
+  virtual void Begin() {}
   // If false, the pending call waits for Dispatcher::Wake().
   virtual bool Prepare(Link& /*link*/, Needs& /*needs*/) { return true; }
   // Before a frame is sent, of which this is the first call. All of its calls are of one class.
@@ -82,7 +85,7 @@ class PendingCall {
   // The attempt in a batch has ended, and Retry() or Finish() must follow. See wire::Answer.
   virtual void OnAnswer(Link& /*link*/, rpc::Code /*code*/, std::string_view /*body*/) {}
   // Shortly before that, to prefetch what it will need.
-  virtual void Foresee() {}
+  virtual void ForeseeAnswer() {}
   // An attempt has ended unsent.
   virtual void OnTakenBack() {}
   // An attempt was left unanswered, and may yet take effect.
@@ -104,12 +107,12 @@ class PendingCall {
   uint8_t failure_count_ = 0;  // It stops rising at its limit.
   uint8_t index_ = 0;          // In its frame.
   Flows::Flow flow_ = 0;
-  Frame* frame_ = nullptr;
-  Link* link_ = nullptr;          // Of the last attempt.
-  rpc::Caller::CallId call_ = 0;  // Unless that was in a batch.
+  rpc::Caller::CallId call_ = 0;  // Of the last attempt, if that was a single call.
   uint64_t serial_ = 0;           // Rises in the order of issue.
   Duration started_{};
   Instant not_before_;
+  Link* link_ = nullptr;  // Of the last attempt.
+  Frame* frame_ = nullptr;
 };
 
 }  // namespace weir::client

@@ -14,6 +14,7 @@ class PatientParties {
   void Remove(uint64_t party) { until_.erase(party); }
   void ExtendAll(Instant until) { all_until_ = until; }
 
+  bool empty() const { return until_.empty(); }
   bool Contains(uint64_t party, Instant now) const {
     const auto found = until_.find(party);
     return found != until_.end() && now < std::max(found->second, all_until_);

@@ -22,7 +22,7 @@ constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
 constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
-constexpr size_t kInlineSize = 432;
+constexpr size_t kInlineSize = 416;
 constexpr uint64_t kShrinkPeriod = 65536;
 
 Counter unknown_writes("weir_client_unknown_writes_total",
@@ -55,13 +55,13 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   Write(Writes& writes, std::span<const Operation> steps, Allowance::Share&& share, Completion& to,
         uint64_t tag)
       : PendingCall({kRefusedPatience, kUncertainPatience}),
+        puts_(wire::HasPut(steps)),
+        is_long_(writes.origin_ != nullptr && writes.origin_->is_long),
+        step_count_(steps.size()),
         writes_(writes),
         share_(std::move(share)),
         completion_(to),
         tag_(tag),
-        step_count_(steps.size()),
-        puts_(wire::HasPut(steps)),
-        is_long_(writes.origin_ != nullptr && writes.origin_->is_long),
         birth_(writes.origin_ != nullptr ? writes.origin_->birth : lease::Birth()),
         progress_(writes.origin_ != nullptr ? writes.origin_->progress : nullptr),
         began_(writes.loop_.now()),
@@ -111,6 +111,15 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   bool withdrawn() const { return in_doubt() && outlook_ >= Outlook::kFenced; }
   bool has_birth() const { return birth_.lease_period != lease::kNoLeasePeriod; }
   uint64_t chain() const { return group_ + branch_; }
+
+  // All that its neighbours use of it.
+  void PrefetchLinks() const { PrefetchFromTo(&fate_, &group_); }
+
+  void ForeseeBegin() override {
+    const auto end = writes_.chain_ends_.find(group_);
+    if (end != writes_.chain_ends_.end()) end->second->PrefetchLinks();
+  }
+  void Begin() override { writes_.Begin(*this); }
 
   bool Prepare(Link& link, Needs& needs) override {
     WEIR_CHECK(fate_ != Fate::kUnknown && timing_ != Timing::kResent);
@@ -274,9 +283,11 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
             .insists = is_long_ || (step_count_ > 1 && IsPatient())};
   }
 
-  void Foresee() override {
+  void ForeseeAnswer() override {
     completion_.Foresee(tag_);
-    if (behind_ == nullptr) writes_.chain_ends_.prefetch(chain());
+    behind_ != nullptr ? behind_->PrefetchLinks() : writes_.chain_ends_.prefetch(chain());
+    if (lower_ != nullptr) PrefetchLine(&lower_->higher_);
+    if (higher_ != nullptr) PrefetchLine(&higher_->lower_);
   }
 
   void OnAnswer(Link& link, Code code, std::string_view body) override {
@@ -377,13 +388,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     completion.OnWritten(tag, status, outcomes);
   }
 
-  Writes& writes_;
-  Allowance::Share share_;
-  Completion& completion_;
-  uint64_t tag_;
-  Slab<Write>::Index place_ = 0;
-  uint32_t step_count_;
-
+  // The fields are in the order in which they are needed once the write has left the cache.
   Fate fate_ = Fate::kUnlogged;
   Outlook outlook_ = Outlook::kOpen;
   Demand demand_ = Demand::kNothing;
@@ -393,17 +398,28 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   const bool puts_;
   const bool is_long_;
 
-  // Its neighbours by number, among all unresolved writes.
-  Write* lower_ = nullptr;
-  Write* higher_ = nullptr;
   uint64_t number_ = 0;
-  uint64_t group_ = 0;
-  Fork::Branch branch_ = 0;
-  // And in its chain.
+  // Its neighbours in its chain.
   Write* before_ = nullptr;
   Write* behind_ = nullptr;
-  Fork::Serial issue_ = 0;
+  // And by number, among all unresolved writes.
+  Write* lower_ = nullptr;
+  Write* higher_ = nullptr;
+  uint64_t group_ = 0;
+  Fork::Branch branch_ = 0;
+  Slab<Write>::Index place_ = 0;
 
+  uint32_t step_count_;
+  Writes& writes_;
+  Allowance::Share share_;
+  Completion& completion_;
+  uint64_t tag_;
+  // Why an attempt was denied while an earlier one was in doubt.
+  std::unique_ptr<std::string> denial_;
+  KeptBytes<kInlineSize> bytes_;
+
+  std::string_view operations_;
+  Fork::Serial issue_ = 0;
   lease::Birth birth_;
   const lease::Progress* progress_;
   Instant began_;
@@ -412,11 +428,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   uint64_t attempt_ = 0;
   uint64_t sent_after_ = 0;
   Deadlines::Deadline deadline_;
-  // Why an attempt was denied while an earlier one was in doubt.
-  std::unique_ptr<std::string> denial_;
-
-  std::string_view operations_;
-  KeptBytes<kInlineSize> bytes_;
 };
 
 Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin)
@@ -443,28 +454,31 @@ void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Com
                    uint64_t tag) {
   // Parties share a chain, as a client that gave a write up may be back as another party.
   const uint64_t group = Hash(GroupOf(steps.front().key));
-  // After a burst the table would stay too sparse for the cache.
-  if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
-    chain_ends_.rehash(0);
-  }
   chain_ends_.prefetch(group);
-  if (wall_time_turn_ != loop_.now()) ReadClock();
   scratch_.Reserve(share.size());
   for (const Operation& step : steps) wire::EncodeOperation(scratch_, step);
   const auto place = unresolved_.Add(*this, steps, std::move(share), to, tag);
   Write& write = unresolved_[place];
   write.place_ = place;
-  Number(write);
   write.group_ = group;
-  write.issue_ = started_count_;
-  if (origin_ != nullptr) ChooseBranch(write);
-  write.before_ = std::exchange(chain_ends_[write.chain()], &write);
-  if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
 }
 
+void Writes::Begin(Write& write) {
+  // After a burst the table would stay too sparse for the cache.
+  if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
+    chain_ends_.rehash(0);
+  }
+  if (wall_time_turn_ != loop_.now()) ReadClock();
+  Number(write);
+  write.issue_ = started_count_;
+  if (origin_ != nullptr && !(patient_parties_.empty() && forks_.empty())) ChooseBranch(write);
+  write.before_ = std::exchange(chain_ends_[write.chain()], &write);
+  if (write.before_ != nullptr) write.before_->behind_ = &write;
+}
+
 void Writes::ChooseBranch(Write& write) {
-  const uint64_t party = dispatcher_.party();
+  const uint64_t party = write.party_;
   if (!forks_.contains(write.group_)) {
     if (!EndsWithLoad(write.group_) || patient_parties_.Contains(party, loop_.now())) return;
     for (const Write* old = chain_ends_[write.group_]; old != nullptr; old = old->before_)

@@ -52,6 +52,8 @@ class Writes {
   uint64_t BarrierFor(std::span<const Operation> steps) const;
   bool FloorHasPassed(uint64_t number) const;
   void RaiseNumbersPast(std::string_view stale_detail);
+  // Numbers the write, and adds it to its chain.
+  void Begin(Write& write);
   // Before the write joins its chain.
   void ChooseBranch(Write& write);
   bool EndsWithLoad(uint64_t chain) const;

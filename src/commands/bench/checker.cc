@@ -25,7 +25,7 @@ Version Checker::NewVersion() {
 
 Checker::Ticket Checker::BeginWrite(Slot slot, Version version) {
   History& history = Open(slot);
-  history.writes.push_back({.version = version, .pins = 1});
+  history.writes.emplace_back(version, Fate::kPending, 1);
   ++history.pins;
   return history.end() - 1;
 }
@@ -62,7 +62,7 @@ Checker::History& Checker::Open(Slot slot) {
   if (word & kHasHistory) return histories_[word - kHasHistory];
   const uint32_t index = histories_.Add();
   History& history = histories_[index];
-  history.writes.push_back({.version = word, .fate = Fate::kAcknowledged});
+  history.writes.emplace_back(word, Fate::kAcknowledged, 0);
   word = kHasHistory + index;
   return history;
 }

@@ -62,10 +62,14 @@ class Checker {
 
  private:
   struct Write {
-    Version version = kAbsent;
-    Fate fate = Fate::kPending;
+    // Made in place, as a wide copy of fields that were just stored waits for all earlier stores.
+    Write(Version its_version, Fate its_fate, uint32_t pin_count)
+        : version(its_version), fate(its_fate), pins(pin_count) {}
+
+    Version version;
+    Fate fate;
     bool seen = false;
-    uint32_t pins = 0;  // Operations in flight that hold its ticket.
+    uint32_t pins;  // Operations in flight that hold its ticket.
   };
 
   // Usually one cache line, since it has gone cold by the time that an answer comes.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kWaitingCountMax = 32;
 constexpr size_t kWaitingValueSizeMax = 2 * kKiB;
+constexpr Status kSuccess;
+constexpr Value kNothing;
 
 Checker::Fate FateOf(const Status& status) {
   if (status.ok()) return Checker::Fate::kAcknowledged;
@@ -71,7 +73,7 @@ void Driver::Write(Id id, Flight& flight) {
   flight.claim.ticket = trips.checker().BeginWrite(flight.claim.slot, version);
 
   const std::string_view name = trips.Name(key);
-  const auto done = [this, id](Status status) { OnAnswer(id, status, {}); };
+  const auto done = [this, id](const Status& status) { OnWritten(id, status); };
   if (version == kAbsent) return store_.Erase(name, done);
   const std::string_view value = values_.Make(trips.Salt(key), version);
   flight.size = name.size() + value.size();
@@ -89,7 +91,7 @@ void Driver::Lookup(Id id, Flight& flight) {
   flight.claim.slot = trips.SlotOf(flight.request.key);
   flight.claim.ticket = trips.checker().BeginRead(flight.claim.slot);
   store_.Get(trips.Name(flight.request.key),
-             [this, id](Status status, Value value) { OnAnswer(id, status, value); });
+             [this, id](const Status& status, const Value& value) { OnRead(id, status, value); });
 }
 
 void Driver::Scan(Id id, Flight& flight) {
@@ -109,17 +111,28 @@ void Driver::Scan(Id id, Flight& flight) {
               [this, id](Status status, std::span<const Row> rows) { OnRows(id, status, rows); });
 }
 
+void Driver::OnWritten(Id id, const Status& status) {
+  status.ok() ? CheckSoon(id, Answer::kNoValue) : CheckNow(id, status, std::nullopt);
+}
+
+void Driver::OnRead(Id id, const Status& status, const Value& value) {
+  if (!status.ok() || (value && value->size() > kWaitingValueSizeMax))
+    return CheckNow(id, status, value);
+  if (value) waiting_values_.Append(*value);
+  CheckSoon(id, value ? value->size() : Answer::kNoValue);
+}
+
 // Checking an answer takes three cache misses in a row, which a few answers can take side by side.
 // They are still checked in the order in which they came, and before anything else is issued.
-void Driver::OnAnswer(Id id, const Status& status, Value value) {
-  if (!status.ok() || (value && value->size() > kWaitingValueSizeMax)) {
-    CheckWaiting();
-    return Check(id, status, value, Now());
-  }
+void Driver::CheckSoon(Id id, uint32_t value_size) {
   Prefetch(&flights_[id], sizeof(Flight));
-  waiting_.push_back({id, value ? std::optional<uint32_t>(value->size()) : std::nullopt});
-  if (value) waiting_values_.Append(*value);
+  waiting_.emplace_back(id, value_size);
   if (waiting_.size() == kWaitingCountMax) CheckWaiting();
+}
+
+void Driver::CheckNow(Id id, const Status& status, const Value& value) {
+  CheckWaiting();
+  Check(id, status, value, Now());
 }
 
 void Driver::CheckWaiting() {
@@ -132,13 +145,17 @@ void Driver::CheckWaiting() {
   }
   const Instant now = Now();
   for (const auto& [id, size] : waiting_) {
-    Check(id, {}, size ? Value(waiting_values_.view().substr(0, *size)) : std::nullopt, now);
-    waiting_values_.Consume(size.value_or(0));
+    if (size == Answer::kNoValue) {
+      Check(id, kSuccess, kNothing, now);
+    } else {
+      Check(id, kSuccess, waiting_values_.view().substr(0, size), now);
+      waiting_values_.Consume(size);
+    }
   }
   waiting_.clear();
 }
 
-void Driver::Check(Id id, const Status& status, Value value, Instant now) {
+void Driver::Check(Id id, const Status& status, const Value& value, Instant now) {
   const Flight& flight = *flights_.Find(id);
   const Request& request = flight.request;
   request.trips->Age(now);
@@ -185,7 +202,7 @@ void Driver::Finish(Id id, const Flight& flight, const Status& status, Instant n
 }
 
 void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,
-                     Value value) {
+                     const Value& value) {
   Trips& trips = *request.trips;
   if (!answered) return trips.checker().CancelRead(claim.slot, claim.ticket);
   const std::optional<Version> seen = value ? values_.Recognize(trips.Salt(key), *value) : kAbsent;

@@ -85,20 +85,27 @@ class Driver {
 
   // A success that has yet to be checked.
   struct Answer {
-    Id id = 0;
-    std::optional<uint32_t> value_size;
+    static constexpr uint32_t kNoValue = UINT32_MAX;
+
+    Answer(Id its_id, uint32_t size) : id(its_id), value_size(size) {}
+
+    Id id;
+    uint32_t value_size;
   };
 
   void Write(Id id, Flight& flight);
   void Lookup(Id id, Flight& flight);
   void Scan(Id id, Flight& flight);
-  void OnAnswer(Id id, const Status& status, Value value);
+  void OnWritten(Id id, const Status& status);
+  void OnRead(Id id, const Status& status, const Value& value);
+  void CheckSoon(Id id, uint32_t value_size);
+  void CheckNow(Id id, const Status& status, const Value& value);
   void CheckWaiting();
-  void Check(Id id, const Status& status, Value value, Instant now);
+  void Check(Id id, const Status& status, const Value& value, Instant now);
   void OnRows(Id id, const Status& status, std::span<const Row> rows);
   void Finish(Id id, const Flight& flight, const Status& status, Instant now);
 
-  void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered, Value value);
+  void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered, const Value& value);
   void Report(Kind kind, std::string_view key, std::string_view problem);
 
   Client& store_;
