@@ -105,7 +105,8 @@ class Driver {
   void OnRows(Id id, const Status& status, std::span<const Row> rows);
   void Finish(Id id, const Flight& flight, const Status& status, Instant now);
 
-  void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered, const Value& value);
+  void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,
+               const Value& value);
   void Report(Kind kind, std::string_view key, std::string_view problem);
 
   Client& store_;

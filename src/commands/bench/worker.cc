@@ -103,7 +103,10 @@ void Worker::RunOpenLoop(Schedule& schedule, Instant end) {
       driver_.Poll(std::clamp<Duration>(schedule.due() - Now(), 0s, kPollMax));
     } else {
       driver_.Poll(0s);
-      if (schedule.due() > now) std::this_thread::sleep_until(next_tick);
+      if (schedule.due() <= now) continue;
+      std::this_thread::sleep_until(next_tick);
+      // Otherwise the answers that came meanwhile would wait while the next batch is issued.
+      driver_.Poll(0s);
     }
   }
 }
