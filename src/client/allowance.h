@@ -58,6 +58,11 @@ class Allowance {
     return operation_count_ < byte_count_max_ / kBytesPerOperation &&
            byte_count_ + size <= byte_count_max_;
   }
+  // Likewise, if an eighth is left to other operations.
+  bool HasSpareRoom(size_t size) const {
+    const size_t most = byte_count_max_ - byte_count_max_ / 8;
+    return operation_count_ < most / kBytesPerOperation && byte_count_ + size <= most;
+  }
   bool unused() const { return operation_count_ == 0; }
 
  private:

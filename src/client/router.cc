@@ -234,7 +234,10 @@ class LoopRouter final : public Router {
   // For an operation that is one call to the key's owner.
   Status AdmitCall(Status validity, size_t size, std::string_view key) {
     const Status status = Admit(validity, size);
-    if (!status.ok() || !dispatcher_.Sheds(key, answers_.size())) return status;
+    if (!status.ok()) return status;
+    // A lane that is behind would soon take all the room, and so stop the calls to others.
+    if (!allowance_->HasSpareRoom(size) && dispatcher_.IsBehind(key)) return Allowance::kExhausted;
+    if (!dispatcher_.Sheds(key, answers_.size())) return status;
     answer_delay_ = kSheddingDelay;
     return ToStatus(rpc::Code::kOverloaded, {});
   }

@@ -28,6 +28,7 @@ constexpr Duration kClosedLoopBacklogAge = 500ms;
 // The pause after a review, for each call that it looked at. A look is a cache miss or two, so this
 // keeps reviews to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 500ns;
+constexpr Duration kBehindAge = 100ms;
 constexpr Duration kOverdue = 16ms;
 // A call waits for large replies in such steps, and so long in all.
 constexpr Duration kBulkWait = 50ms;
@@ -64,6 +65,14 @@ bool Dispatcher::ShedsUnderOverload(std::string_view key) {
     return false;
   shed.Add();
   return true;
+}
+
+bool Dispatcher::IsBehind(std::string_view key) {
+  const Path& path = locator_.PathOf(key);
+  if (!path.open()) return path.link() != nullptr;
+  const InFlight* lane = path.link()->in_flight;
+  return lane != nullptr && lane->oldest() != nullptr &&
+         AttentiveTime() - lane->oldest()->opened >= kBehindAge;
 }
 
 void Dispatcher::Start(PendingCall& pending_call) {

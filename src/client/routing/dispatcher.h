@@ -67,6 +67,8 @@ class Dispatcher {
     closed_loop_.OnIssued(loop_.now(), pending_call_count_ + refused_count);
     return any_overloaded_ && allows_shedding_ && ShedsUnderOverload(key);
   }
+  // Whether the key's owner has long owed an answer, or is known and cannot be sent to.
+  bool IsBehind(std::string_view key);
   // The call begins within this turn, together with a few others. None ends inside this.
   void Start(PendingCall& pending_call);
   // Sends a frame as a batch with that header. `item_of` takes each of its calls, as a Call.
@@ -141,7 +143,7 @@ class Dispatcher {
   bool allows_shedding_ = shedding_ == Shedding::kOn;
   Locator locator_;
   std::deque<InFlight> lanes_;
-  std::vector<PendingCall*> fresh_;  // They have been started, and have yet to begin.
+  std::vector<PendingCall*> fresh_;    // They have been started, and have yet to begin.
   std::vector<InFlight*> open_lanes_;  // All that have open frames.
   std::list<Frame> spare_frames_;
   std::tuple<wire::ItemWriter<wire::WriteBatch::Item>, wire::ItemWriter<wire::GetBatch::Item>>

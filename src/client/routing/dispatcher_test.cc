@@ -67,6 +67,21 @@ TEST_F(DispatcherTest, WritesThatAnOwnerHoldsAndFailsEndWithTheirPatience) {
   }
 }
 
+TEST_F(DispatcherTest, ALaneThatIsBehindLeavesRoomForTheCallsToOthers) {
+  router = MakeRouter(loop, {"a"}, Shedding::kOff, nullptr,
+                      std::make_shared<Allowance>(800 * Allowance::kBytesPerOperation));
+  Split("m", "b");
+  ASSERT_EQ(Await(Get("a")), kOk);
+  ASSERT_EQ(Await(Get("z")), kOk);
+  script = [](const Call& call) {
+    if (call.type != kWrite || call.node == "b") call.Serve();
+  };
+  const Answer* last = nullptr;
+  for (int ms = 0; ms < 1000; ++ms, loop.RunFor(1ms)) last = &Put(fmt::format("a{}", ms), "");
+  EXPECT_EQ(last->message, Allowance::kExhausted.message);
+  EXPECT_EQ(Await(Put("z", "")), kOk);
+}
+
 // The link to each node carries a hundred writes a second, so the batch takes eight seconds.
 struct SlowBatchTest : DispatcherTest {
   SlowBatchTest() {

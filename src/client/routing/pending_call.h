@@ -15,7 +15,7 @@ struct InFlight;
 
 // Attempts that travel to a lane together: some writes, some lookups, or any one call alone.
 struct Frame {
-  enum class Kind : uint8_t { kAlone, kWrites, kLookups };
+  enum class Kind : uint32_t { kAlone, kWrites, kLookups };
   enum class Stage : uint8_t {
     kOpen,  // It takes more attempts, until it is full or the turn ends.
     kHeld,  // The connection has too much to send: see Dispatcher::MustHold().

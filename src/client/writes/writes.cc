@@ -51,7 +51,6 @@ wire::Write AsSingleCall(wire::WriteBatch batch, const wire::WriteBatch::Item& i
 
 class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
  public:
-  // Its steps are in the scratch buffer.
   Write(Writes& writes, std::span<const Operation> steps, Allowance::Share&& share, Completion& to,
         uint64_t tag)
       : PendingCall({kRefusedPatience, kUncertainPatience}),
@@ -67,7 +66,10 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
         began_(writes.loop_.now()),
         barrier_(writes.BarrierFor(steps)) {
     may_shed_ = true;
-    operations_ = bytes_.Take(writes.scratch_);
+    char* const start = bytes_.Make(share_.size());
+    char* end = start;
+    for (const Operation& step : steps) end = wire::PutOperation(end, step);
+    operations_ = {start, end};
     key_ = operations_.substr(wire::KeyOffsetOf(steps.front()), steps.front().key.size());
   }
 
@@ -441,12 +443,8 @@ Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin)
 Writes::~Writes() = default;
 
 size_t Writes::SizeOf(std::span<const Operation> steps) {
-  // Covers a step's tags and lengths, and the room that the encoder asks for ahead.
-  constexpr size_t kStepOverhead = 13 + kVarintSizeMax;
   size_t size = 0;
-  for (const Operation& step : steps) {
-    size += kStepOverhead + step.key.size() + step.value.size() + step.expected.size();
-  }
+  for (const Operation& step : steps) size += wire::EncodedSizeMax(step);
   return size;
 }
 
@@ -455,8 +453,6 @@ void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Com
   // Parties share a chain, as a client that gave a write up may be back as another party.
   const uint64_t group = Hash(GroupOf(steps.front().key));
   chain_ends_.prefetch(group);
-  scratch_.Reserve(share.size());
-  for (const Operation& step : steps) wire::EncodeOperation(scratch_, step);
   const auto place = unresolved_.Add(*this, steps, std::move(share), to, tag);
   Write& write = unresolved_[place];
   write.place_ = place;

@@ -11,7 +11,6 @@
 #include "client/writes/deadlines.h"
 #include "client/writes/fork.h"
 #include "client/writes/patient_parties.h"
-#include "common/base/buffer.h"
 #include "common/base/slab.h"
 
 namespace weir::client {
@@ -94,7 +93,6 @@ class Writes {
   uint64_t last_unknown_ = 0;
   uint64_t last_unknown_erase_ = 0;
   Bounds unknown_erased_;  // Spans all such range deletes that the floor has yet to pass.
-  Buffer scratch_;
   std::vector<Outcome> outcomes_;
 };
 

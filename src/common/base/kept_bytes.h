@@ -11,7 +11,7 @@ namespace weir {
 template <size_t kInlineSize>
 class KeptBytes {
  public:
-  // Both return where the bytes now are. The second leaves the buffer empty.
+  // Returns where the bytes now are.
   std::string_view Copy(std::string_view bytes) {
     if (bytes.size() > kInlineSize) {
       large_.Append(bytes);
@@ -21,12 +21,8 @@ class KeptBytes {
     std::copy(bytes.begin(), bytes.end(), small_.data());
     return {small_.data(), bytes.size()};
   }
-  std::string_view Take(Buffer& bytes) {
-    if (bytes.size() > kInlineSize) return (large_ = std::move(bytes)).view();
-    const std::string_view copy = Copy(bytes.view());
-    bytes.Clear();
-    return copy;
-  }
+  // Room for the caller to fill.
+  char* Make(size_t size) { return size > kInlineSize ? large_.Extend(size) : small_.data(); }
   void Drop() { large_ = {}; }
 
  private:

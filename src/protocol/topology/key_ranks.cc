@@ -35,7 +35,9 @@ size_t KeyRanks::Rank(std::string_view key) const {
     if (word < words_[at]) return level.rank;
     // Without branches, which would be guessed wrong half of the time.
     for (size_t count = level.count; count > 1; count -= count / 2) {
-      at += words_[at + count / 2] <= word ? count / 2 : 0;
+      size_t mask = words_[at + count / 2] <= word ? SIZE_MAX : 0;
+      asm("" : "+r"(mask));  // Otherwise Clang makes a branch of it.
+      at += count / 2 & mask;
     }
     if (words_[at] != word) return ranks_[at];
     level = next_[at];

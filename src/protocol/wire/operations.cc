@@ -80,13 +80,30 @@ bool ReadOutcome(Reader& reader, Outcome& outcome) {
 
 }  // namespace
 
+char* PutOperation(char* out, const Operation& step) {
+  for (const auto tag : {static_cast<uint8_t>(step.kind), static_cast<uint8_t>(step.condition),
+                         static_cast<uint8_t>(step.report)}) {
+    out = PutVarint(out, tag);
+  }
+  const auto put_bytes = [&](std::string_view bytes) {
+    out = std::copy(bytes.begin(), bytes.end(), PutVarint(out, bytes.size()));
+  };
+  put_bytes(step.key);
+  put_bytes(step.value);
+  put_bytes(step.expected);
+  const bool has_numbers = HasNumbers(step);
+  out = PutVarint(
+      out, static_cast<uint8_t>(static_cast<uint8_t>(step.expiry) << 1 | uint8_t{has_numbers}));
+  if (SetsDeadline(step)) out = PutVarint(out, ZigZag(step.expiry_ms));
+  if (!has_numbers) return out;
+  for (const int64_t number : {int64_t{step.first}, int64_t{step.last}, step.amount})
+    out = PutVarint(out, ZigZag(number));
+  return PutVarint(out, step.watch);
+}
+
 void EncodeOperation(Buffer& out, const Operation& step) {
-  const bool has_numbers = (step.first | step.last | step.amount) != 0 || step.watch != 0;
-  Encode(out, step.kind, step.condition, step.report, step.key, step.value, step.expected,
-         static_cast<uint8_t>(static_cast<uint8_t>(step.expiry) << 1 | uint8_t{has_numbers}));
-  if (SetsDeadline(step)) Encode(out, ZigZag(step.expiry_ms));
-  if (!has_numbers) return;
-  Encode(out, ZigZag(step.first), ZigZag(step.last), ZigZag(step.amount), step.watch);
+  char* room = out.Reserve(EncodedSizeMax(step));
+  out.Commit(PutOperation(room, step) - room);
 }
 
 bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations,

@@ -14,6 +14,8 @@
 namespace weir::wire {
 
 void EncodeOperation(Buffer& out, const Operation& step);
+// The same, where there is room for EncodedSizeMax(). Returns the end.
+char* PutOperation(char* out, const Operation& step);
 // Where the step's key begins in those bytes.
 inline size_t KeyOffsetOf(const Operation& step) {
   static_assert(kKeySizeMax < 1 << 14);
@@ -72,6 +74,14 @@ inline bool Compares(Operation::Condition condition) {
          condition == Operation::Condition::kNotEquals || ComparesIntegers(condition);
 }
 inline bool SetsDeadline(const Operation& step) { return step.expiry >= Operation::Expiry::kAfter; }
+inline bool HasNumbers(const Operation& step) {
+  return (step.first | step.last | step.amount) != 0 || step.watch != 0;
+}
+inline size_t EncodedSizeMax(const Operation& step) {
+  constexpr size_t kTagsAndLengths = 4 * 2 + 3 * 5;
+  return kTagsAndLengths + step.key.size() + step.value.size() + step.expected.size() +
+         kVarintSizeMax * ((SetsDeadline(step) ? 1 : 0) + (HasNumbers(step) ? 4 : 0));
+}
 inline bool Puts(const Operation& step) {
   return step.kind == Operation::Kind::kPut || Modifies(step);
 }
