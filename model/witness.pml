@@ -1,6 +1,6 @@
 /*
  * Witnesses in the pool, through changes of witness, a swap, a split and a seal.
- * THIS DESIGN IS NOT BUILT YET. journal/witness-design.md has its rules, by the numbers used here.
+ * journal/witness-design.md has its rules, by the numbers used here.
  *
  * Nodes 0 to 2 are the first members, 3 and 4 the first witnesses, and 5 is spare. A record is the
  * state from there on. There are no values: every committed record must survive.
@@ -16,7 +16,7 @@
  *   SWAP     swap member 2 for that node
  *   ENDS     split or seal. The model follows the upper keys into the child, and has one owner.
  * FAULTS lets faults precede the second owner. MARKS lets etcd commit too. ZONES keeps the
- * planner's rule, and asserts that a witness counts whichever zone is away.
+ * owner's rule, and asserts that a witness counts whichever zone is away.
  */
 
 #ifdef SECOND
@@ -61,13 +61,15 @@ typedef Node {
   byte rank;               /* of its copy; 0 if it has none */
   byte promise;
   byte mark;               /* the rank that etcd's mark covers */
-  byte note[2];            /* by range */
-  byte note_promise[2]
+  byte note[2]             /* by range */
 }
 
 Owner owner[OWNERS];
 Node node[6];
 byte harmed;
+byte buried;  /* the copies of a joined range that have given way to a removal mark */
+byte fenced;  /* the witnesses that refuse the first owner */
+byte met;     /* those that it counts in their present run */
 
 hidden byte i, j, n, set, third, count, stays_open, stale_logs_are_refuted;
 
@@ -131,19 +133,6 @@ inline append(is_change) {
   me.changed = (is_change -> me.length : me.changed)
 }
 
-/* Rule 5: whether the last change stands without any note. */
-inline find_covered() {
-  n = me.changed;
-  set = SET_OF(HOLDS) & last.members;
-#ifdef NO_EVERY_MEMBER
-  count = COUNT(set) >= 3;
-#else
-  count = set == last.members;
-#endif
-  set = SET_OF(MARKED);
-  count = count || QUORUM(set, last.members)
-}
-
 #ifdef NO_COMMIT_BEFORE_CHILD
 #define NOTED_RANGE last.range
 #else
@@ -158,13 +147,7 @@ end:
   :: d_step { MAY_APPEND -> append(false) }
 
 #ifdef CHANGES
-  :: d_step { MAY_CHANGE && last.serving != last.named ->
-       find_covered();
-#ifdef NO_COVER_BEFORE_STRIKE
-       count = true;
-#endif
-       if :: count -> append(true); last.named = last.serving :: else fi; skip
-     }
+  :: d_step { MAY_CHANGE && last.serving != last.named -> append(true); last.named = last.serving }
 #endif
 
 #ifdef SWAP
@@ -189,26 +172,13 @@ end:
      }
 
   :: d_step { MAY_CHANGE -> append(true); last.sealed = true }
-
-  /* The notes of a joined range are freed. So are a parent's, when it strikes its witnesses. */
-  :: d_step { SETTLED && (last.sealed || last.range == 1) ->
-       find_covered();
-#ifdef NO_KEEP_ENDED_NOTES
-       count = true;
-#endif
-       for (i : 3 .. 5) {
-         node[i].note[0] = (count -> 0 : node[i].note[0]);
-         node[i].note[1] = (count && last.sealed -> 0 : node[i].note[1])
-       }
-       skip
-     }
 #endif
 
 #if defined(MARKS) || defined(SWAP)
   :: d_step { RUNS ->
        on_quorum(SET_OF(OURS));
 #ifdef MARKS
-       count = n > me.commit || n >= me.changed && (last.serving != last.named || COUNT(last.members) == 4);
+       count = n > me.commit || n >= me.changed && COUNT(last.members) == 4;
 #else
        count = SETTLED && n == me.commit && COUNT(last.members) == 4;
 #endif
@@ -245,37 +215,37 @@ end:
        node[r].rank = 0
      }
 #endif
+
+#ifdef ENDS
+  /* A real newcomer has a copy before it is added. */
+#define HAS_COPY(r) (node[r].rank > 0)
+  :: d_step { SETTLED && last.sealed && (SET_OF(HAS_COPY) & last.members) == last.members ->
+       buried = (HAS_COPY(r) -> buried | BIT(r) : buried)
+     }
+#endif
   od
 }
 
-#define PROMISE node[w].note_promise[NOTED_RANGE]
-/* Nobody deposes the last owner, so it may as well attach a witness when it sends the note. */
-#define ATTACHED (o == OWNERS - 1 || PROMISE == EPOCH(o))
-#if defined(ZONES) && !defined(NO_ADD_FIRST)
-#define MAY_RETIRE (COUNT(last.serving) > 2)
-#else
-#define MAY_RETIRE true
-#endif
-#ifdef NO_FENCE_BEFORE_FREE
-#define MAY_FREE true
-#else
-#define MAY_FREE (PROMISE <= EPOCH(o))
-#endif
+/* Nobody deposes the last owner, so it may as well meet a witness when it sends the note. */
+#define MET (o == OWNERS - 1 || HAS(met, w))
 
 proctype Witness(byte o; byte w) {
 end:
   do
-  /* Rule 3: it may have forgotten a promise, so a quorum confirms the owner after it attaches. */
-  :: d_step { RUNS && HAS(last.serving, w) && !ATTACHED && PROMISE < EPOCH(o) ->
+  /* Rule 3: it may have forgotten a promise, so a quorum confirms the owner once it has met it. */
+  :: d_step { RUNS && HAS(last.serving, w) && !MET ->
        set = SET_OF(OURS);
 #ifdef NO_CONFIRM
        set = 63;
 #endif
-       PROMISE = (QUORUM(set, last.members) -> EPOCH(o) : PROMISE)
+       met = (QUORUM(set, last.members) -> met | BIT(w) : met)
      }
 
+  /* A restart is no fault, and keeps the notes. It matters only once there is a promise to forget. */
+  :: d_step { o == 0 && HAS(fenced, w) -> fenced = fenced & ~BIT(w); met = met & ~BIT(w) }
+
   /* Rule 1. A note that would commit nothing could only help to refute logs, so none is sent. */
-  :: d_step { RUNS && ATTACHED ->
+  :: d_step { RUNS && MET && (o == OWNERS - 1 || !HAS(fenced, w)) ->
        counted_witnesses();
 #ifdef NO_THREE_NODES
        on_quorum(63);
@@ -284,39 +254,67 @@ end:
 #endif
        if
        :: HAS(third, w) && n > me.commit && n >= me.start ->
-          node[w].note[NOTED_RANGE] = RANK(o, n);
-          PROMISE = EPOCH(o);
+          node[w].note[NOTED_RANGE] =
+              (node[w].note[NOTED_RANGE] > RANK(o, n) -> node[w].note[NOTED_RANGE] : RANK(o, n));
           me.commit = n
        :: else
        fi; skip
      }
 
-#ifdef CHANGES
-  :: d_step { MAY_CHANGE && !HAS(last.named | last.members, w) ->
-       append(true);
-       last.serving = last.serving | BIT(w);
-       last.named = last.named | BIT(w)
-     }
-
-  :: d_step { MAY_CHANGE && HAS(last.serving, w) && MAY_RETIRE ->
-       append(true);
-       last.serving = last.serving & ~BIT(w);
-#ifdef NO_ASK_RETIRED
-       last.named = last.named & ~BIT(w);
+  /* Rule 5: a note is freed once every member that any copy names has come as far. */
+  :: d_step { o == 0 && node[w].note[0] + node[w].note[1] > 0 ->
+       third = 0;
+       for (i : 0 .. 5) {
+#define copy owner[node[i].rank / 16].log[node[i].rank % 16]
+#ifdef NO_KEEP_UNNAMED_NOTES
+         third = (node[i].rank > 0 && !HAS(buried, i) && HAS(copy.named, w) -> 63 : third)
+#else
+         third = (node[i].rank > 0 && !HAS(buried, i) -> third | copy.members : third)
 #endif
+       }
+       for (j : 0 .. 1) {
+#define BEHIND(r) (node[r].rank < node[w].note[j] || HAS(buried, r))
+         set = SET_OF(BEHIND) & third;
+#ifdef NO_EVERY_MEMBER
+         set = (COUNT(third & ~set) >= 3 -> 0 : set);
+#endif
+#ifdef NO_KEEP_ENDED_NOTES
+         set = (SETTLED && last.sealed -> 0 : set);
+#endif
+         node[w].note[j] = (set == 0 -> 0 : node[w].note[j])
+       }
        skip
      }
-
-#ifndef NO_ASK_RETIRED
-  /* Freeing leaves nothing behind, not even the promise. */
-  :: d_step { RUNS && SETTLED && !HAS(last.named | last.serving, w) && MAY_FREE ->
-       node[w].note[RANGE] = 0;
-       PROMISE = 0
-     }
-#endif
-#endif
   od
 }
+
+#ifdef CHANGES
+#if defined(ZONES) && !defined(NO_ADD_FIRST)
+#define MAY_RETIRE (COUNT(last.serving & wanted) >= 2)
+#else
+#define MAY_RETIRE true
+#endif
+#define MISSING (wanted & ~last.members & ~last.serving)
+
+proctype Want(byte o; byte wanted) {
+end:
+  do
+  :: d_step { MAY_CHANGE && MISSING != 0 ->
+       append(true);
+       last.named = last.named | MISSING;
+       last.serving = last.serving | MISSING
+     }
+
+  :: d_step { MAY_CHANGE && (last.serving & ~wanted) != 0 && MAY_RETIRE ->
+       append(true);
+#ifdef NO_ASK_RETIRED
+       last.named = last.named & wanted;
+#endif
+       last.serving = last.serving & wanted
+     }
+  od
+}
+#endif
 
 #ifdef FAULTS
 #define MAY_FAIL(r) (!HAS(harmed, r) && COUNT(harmed) < 2)
@@ -329,10 +327,11 @@ end:
        node[r].rank--;
        node[r].promise = 0
      }
-  :: d_step { MAY_FAIL(r) && node[r].note_promise[0] > 0 ->
+  :: d_step { MAY_FAIL(r) && HAS(OUTSIDERS, r) && node[r].note[0] > 0 ->
        harmed = harmed | BIT(r);
        node[r].note[0] = 0;
-       node[r].note_promise[0] = 0
+       fenced = fenced & ~BIT(r);
+       met = met & ~BIT(r)
      }
   od
 }
@@ -375,9 +374,7 @@ end:
        if
        :: COUNT(set) < 2 && third == 0 && HAS(found.members, best) ->
 #ifndef NO_FENCE_OF_WITNESS
-          for (i : 3 .. 5) {
-            node[i].note_promise[0] = (HAS(found.named, i) -> EPOCH(o) : node[i].note_promise[0])
-          }
+          fenced = found.named;
 #endif
           adopt(found.members)
        :: else
@@ -388,7 +385,7 @@ end:
 #endif
 
 #define old owner[i].log[n]
-#define COPY_REFUTES(r) (node[r].rank > RANK(i, n))
+#define COPY_REFUTES(r) (node[r].rank > RANK(i, n) || HAS(buried, r))
 #define NOTE_REFUTES(r) (node[r].note[old.range] > RANK(i, n))
 #define MARK_REFUTES(r) (node[r].mark > RANK(i, n))
 #define SECOND_COMMITS (TAKEN && owner[OWNERS - 1].commit >= owner[OWNERS - 1].start)
@@ -444,10 +441,13 @@ init {
     me.length = 1; me.start = 1; me.commit = 1; me.changed = 1;
     last.members = 7; last.serving = FIRST_WITNESSES; last.named = FIRST_WITNESSES;
     for (r : 0 .. 2) { node[r].rank = 1; node[r].promise = 1; me.holds[r] = 1 }
-    for (r : 3 .. 4) { node[r].note_promise[0] = HAS(FIRST_WITNESSES, r) }
+    met = FIRST_WITNESSES;
     for (o : 0 .. OWNERS - 1) {
       run Own(o);
       for (r : 0 .. 2) { run Copy(o, r); run Witness(o, r + 3) }
+#ifdef CHANGES
+      for (r : 0 .. 7) { run Want(o, r << 3) }
+#endif
 #ifdef SWAP
       run Copy(o, SWAP);
 #endif

@@ -43,6 +43,7 @@ from recorded.replacements import Replacements
 from recorded.stuck import Stuck
 from recorded.tides import Tides
 from recorded.traffic import Traffic
+from recorded.witnesses import Witnesses
 from recorded.workloads import Chain, spreading
 from sanitizers import SANITIZED
 from test_storage import RETRY_S
@@ -272,6 +273,10 @@ def test_two_lost_disks(new_cluster, seed, ack):
 @ack_modes("disk")
 def test_replacements(tmp_path, seed, ack):
     record(tmp_path, seed, ack, Replacements)
+
+
+def test_witnesses(tmp_path, seed):
+    record(tmp_path, seed, "disk", Witnesses)
 
 
 @ack_modes("disk")

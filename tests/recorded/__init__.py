@@ -8,6 +8,6 @@ by the docs alone: nothing here looks inside a node to learn what a right answer
     history   history holds the calls; reference says what each command does
     checkers  check_groups, check_snapshots and check_lasting
     faults    faults is the base of backups, crashes, damage, overloads, partitions, rebalances,
-              replacements and tides
+              replacements, tides and witnesses
     census    the clients and the check of KEYS and DBSIZE
 """

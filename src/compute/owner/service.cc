@@ -683,7 +683,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       lane_.server.Fail(to, Code::kBusy,
                         "the range cannot be split: " + std::string(CommitCheck::kObstacle));
     };
-    place->emplace(lane_, range.replicas, CommitCheck::Step::kSplit, std::move(done));
+    place->emplace(lane_, range, CommitCheck::Step::kSplit, std::move(done));
   }
 
   void Handle(Requester to, const wire::Confirm& request) {

@@ -7,6 +7,7 @@
 #include "common/base/counter.h"
 #include "control/etcd/registry.h"
 #include "control/view/closure.h"
+#include "protocol/wire/witness_calls.h"
 
 namespace weir::control {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration kIdlePause = 1s;
 // After a quiet look it rests this many times as long as deciding took, up to the idle pause.
 constexpr int kRestFactor = 12;
 constexpr Duration kIdleInventoryPause = 10s;
+constexpr Duration kSweepPause = 2s;  // Between two looks for spent notes, at least.
 // Inventories are most of what a look costs, here and on the memory nodes. While looks are quiet,
 // they are this far apart for each range.
 constexpr Duration kInventoryPausePerRange = 400us;
@@ -88,14 +90,15 @@ void Controller::Learn(const ClusterState& news) {
   }
   if (!news.members.empty()) directory_.isolation().SetListed(mirror_.MemberNames());
   directory_.SetRoster(mirror_.Roster());
-  // The news leave out deletions, and the whole state is dear to copy.
-  if (draining_ || news.IsDraining(node_name_)) {
-    const bool draining = mirror_.state()->IsDraining(node_name_);
+  // The news leave out deletions.
+  std::set<std::string> draining_nodes = mirror_.DrainingNodes();
+  if (const bool draining = draining_nodes.contains(node_name_); draining || draining_) {
     if (std::exchange(draining_, draining) != draining) {
       spdlog::info(draining ? "draining" : "no longer draining, as etcd has no mark of it");
     }
     set_draining_(draining_);
   }
+  directory_.SetDraining(std::move(draining_nodes));
   thread_.loop().Post([this] { Wake(); });
 }
 
@@ -191,6 +194,7 @@ void Controller::Decide(const Survey& survey) {
   for (const Joins::Join& join : plan.joins.joins) Join(join);
   Repair(plan.repairs);
   feed_keeper_->Look(*state, survey);
+  FreeSpentNotes(*state, survey);
   EndSettledRecoveryOrders(*state, survey);
   for (const Route& route : plan.routes_to_write) Publish(route);
   if (plan.shared_zone_count) shared_zones_.Set(static_cast<int64_t>(*plan.shared_zone_count));
@@ -204,6 +208,19 @@ void Controller::Decide(const Survey& survey) {
   timer_.After(std::max(rest, woken_ || hurried ? kWokenPause
                               : unsettled_      ? kUnsettledPause
                                                 : kIdlePause));
+}
+
+void Controller::FreeSpentNotes(const ClusterState& state, const Survey& survey) {
+  if (thread_.loop().now() < next_sweep_ || !SilentMemoryNodes(state, survey).empty()) return;
+  next_sweep_ = thread_.loop().now() + kSweepPause;
+  quorum::SpentNotes::Inventories inventories;
+  for (const auto& [node, answer] : survey.inventories) {
+    if (answer.reply && state.members.contains(node)) inventories[node] = &*answer.reply;
+  }
+  for (auto& [node, notes] : spent_notes_.Find(inventories)) {
+    node_client_.Call(NodeClient::EndpointOf(state.members.at(node)),
+                      wire::FreeNotes{std::move(notes)}, [](const auto& /*result*/) {});
+  }
 }
 
 void Controller::Take(const Plan::Take& take) {

@@ -11,6 +11,7 @@
 #include "control/membership/cluster.h"
 #include "control/membership/membership.h"
 #include "control/view/node_client.h"
+#include "protocol/quorum/spent_notes.h"
 #include "protocol/topology/directory.h"
 
 namespace weir::control {
@@ -33,6 +34,7 @@ class Controller {
   void CountRenewals();
   void Look();
   void Decide(const Survey& survey);
+  void FreeSpentNotes(const ClusterState& state, const Survey& survey);
   void Take(const Plan::Take& take);
   void Split(const ClusterState& state, const Plan::Split& split);
   void SplitAt(const Route& route, std::string_view key, std::string_view reason);
@@ -62,6 +64,8 @@ class Controller {
   std::map<int64_t, Instant> renewals_;
   std::optional<Planner> planner_;         // While in office.
   std::optional<FeedKeeper> feed_keeper_;  // Likewise.
+  quorum::SpentNotes spent_notes_;
+  Instant next_sweep_;
   Gauge::Part shared_zones_;
   Gauge::Part irreplaceable_;
   Reach reach_{options_.replace_after};

@@ -6,6 +6,7 @@
 #include "control/admin/console.h"
 #include "control/admin/feed_handover.h"
 #include "control/recovery/reopening.h"
+#include "control/view/closure.h"
 #include "control/view/placement.h"
 
 namespace weir::control {
@@ -57,7 +58,7 @@ absl::Status CheckRoom(const Access& access, const Console& console, const std::
   return absl::OkStatus();
 }
 
-// What a node still owns or holds, or is about to.
+// What a node still owns, holds or witnesses, or is about to.
 Progress Remains(const Console& console, const std::string& node) {
   std::set<RangeId> ranges;
   // The cluster view leaves out obsolete ranges, whose copies may be the last of some keys.
@@ -72,8 +73,9 @@ Progress Remains(const Console& console, const std::string& node) {
   Progress left;
   for (const RangeView& view : console.cluster_view().ranges) {
     const std::string learner = view.served != nullptr ? view.served->learner : "";
-    if (view.route.owner.node == node || std::ranges::count(view.takers, node, &LaneId::node) > 0 ||
-        view.HasMember(node) || learner == node || ranges.contains(view.id())) {
+    if (ReliesOnWitness(view, console.survey(), node) || view.route.owner.node == node ||
+        std::ranges::count(view.takers, node, &LaneId::node) > 0 || view.HasMember(node) ||
+        learner == node || ranges.contains(view.id())) {
       ranges.insert(view.id());
       left.copying = left.copying || !learner.empty();
     }

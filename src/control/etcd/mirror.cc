@@ -54,6 +54,13 @@ std::optional<std::vector<Member>> Mirror::MemoryNodes() {
   return nodes;
 }
 
+std::set<std::string> Mirror::DrainingNodes() {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> names;
+  for (const auto& [name, value] : state_.drains) names.insert(name);
+  return names;
+}
+
 std::vector<RunningNode> Mirror::Roster() {
   const std::lock_guard lock(mutex_);
   std::vector<RunningNode> nodes;

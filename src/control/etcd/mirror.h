@@ -36,6 +36,7 @@ class Mirror {
   std::set<std::string> MemberNames();
   // Those that are not declared lost. Nothing until etcd has first answered.
   std::optional<std::vector<Member>> MemoryNodes();
+  std::set<std::string> DrainingNodes();
   std::vector<RunningNode> Roster();
 
   // Says that etcd had reached this revision a while ago. If the copy has not, and has stood still

@@ -59,8 +59,10 @@ absl::StatusOr<Member> FindSilentMember(const Console& console, const std::strin
   if (members.contains(node)) return members.at(node);
   // etcd may have been wiped since the node last ran.
   for (const RangeView& view : console.cluster_view().ranges) {
-    if (MayHold(node, view, WhyClosed(view, console.state(), console.survey())))
+    if (MayHold(node, view, WhyClosed(view, console.state(), console.survey())) ||
+        Has(AwaitedWitnesses(view, console.state(), console.survey()), node)) {
       return Member{.name = node, .role = Role::kMemory};
+    }
   }
   return absl::NotFoundError("the cluster has no node named " + Printable(node));
 }

@@ -63,7 +63,13 @@ class Doctor {
     status_.healthy = status_.record.formed && cluster_view.gaps.empty() && outages_.empty() &&
                       weaknesses_.empty();
     if (problems.empty()) ExplainLackOfHeadroom(cluster_view);
-    for (NodeStatus& node : status_.nodes) node.ranges = range_counts_[node.member.name];
+    for (NodeStatus& node : status_.nodes) {
+      node.ranges = range_counts_[node.member.name];
+      node.is_witness =
+          node.draining && std::ranges::any_of(cluster_view.ranges, [&](const auto& view) {
+            return ReliesOnWitness(view, survey_, node.member.name);
+          });
+    }
     CountLinks();
     std::ranges::sort(status_.nodes, {}, NumericOrder);
     return std::move(status_);
@@ -187,6 +193,11 @@ class Doctor {
     }
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");
+    }
+    if (const wire::ReplicaSummary* best = view.BestCopy()) {
+      range.witnesses = log::Witnesses::Of(best->witnesses.value).serving;
+      std::erase_if(range.witnesses,
+                    [&](const auto& node) { return !survey_.FindInventory(node); });
     }
     ExplainDifferences(view);
     if (view.served != nullptr) ExplainTime(view);
@@ -359,7 +370,8 @@ class Doctor {
   void ExplainUnserved(const RangeView& view) {
     const std::optional<Closure> closure = WhyClosed(view, state_, survey_);
     const std::vector<std::string> silent = SearchAwaits(view, state_, survey_);
-    if (lockout_ && (closure || !silent.empty())) {
+    const std::vector<std::string> witnesses = AwaitedWitnesses(view, state_, survey_);
+    if (lockout_ && (closure || !silent.empty() || !witnesses.empty())) {
       NoteOutage(view, "not known to be served, because " + lockout_->cause, lockout_->remedy);
     } else if (closure && closure->ordered) {
       NoteOutage(view, "not served, because a recovery has begun and has not ended",
@@ -372,6 +384,13 @@ class Doctor {
                  fmt::format("not served, because a copy has lost data, and {} may hold newer ones",
                              fmt::join(silent, " and ")),
                  "bring back all of those but one, or declare them lost");
+    } else if (!witnesses.empty()) {
+      NoteOutage(view,
+                 fmt::format("not served, because too few copies can vote, and the witness {} is "
+                             "out of service",
+                             witnesses.front()),
+                 fmt::format("bring back {}, or if it is gone for good: {}", witnesses.front(),
+                             Command("node lost " + witnesses.front())));
     } else if (CountUp(Role::kCompute) == 0) {
       NoteOutage(view, "not served, because no compute node answers", "start a compute node");
     } else if (view.IsHeldUp()) {

@@ -27,6 +27,7 @@ struct NodeStatus {
   bool refuses = false;  // It runs, but with another version or other credentials.
   bool cut_off = false;  // See wire::Report.
   bool draining = false;
+  bool is_witness = false;     // It is draining, and some range still relies on it as one.
   bool owes_feed_log = false;  // It is draining, and has yet to hand that over.
   size_t ranges = 0;           // That it serves, or holds a replica of.
   size_t links = 0;            // The most memory nodes that one of its lanes writes to.
@@ -43,7 +44,7 @@ struct NodeStatus {
   uint64_t debt_bytes = 0;
   uint64_t memtables = 0;  // The most that one of its ranges has unflushed.
 
-  bool drained() const { return up && draining && ranges == 0 && !owes_feed_log; }
+  bool drained() const { return up && draining && ranges == 0 && !is_witness && !owes_feed_log; }
 };
 
 struct RangeStatus {
@@ -52,8 +53,9 @@ struct RangeStatus {
   bool full = false;     // It is served, but too few of its replicas have room for puts.
   // The replicas that follow the log, on nodes that answered.
   std::vector<std::string> caught_up;
-  uint64_t bytes = 0;       // Of one copy.
-  uint64_t debt_bytes = 0;  // Of the replica that is furthest behind in merging.
+  std::vector<std::string> witnesses;  // Those that serve, on nodes that answered.
+  uint64_t bytes = 0;                  // Of one copy.
+  uint64_t debt_bytes = 0;             // Of the replica that is furthest behind in merging.
 };
 
 struct BusyRange {

@@ -42,6 +42,7 @@ json RangeJson(const RangeStatus& range) {
   value.update({{"owner", range.serving ? json(range.route.owner.node) : json()},
                 {"lane", range.serving ? json(range.route.owner.lane) : json()},
                 {"caught_up", range.caught_up},
+                {"witnesses", range.witnesses},
                 {"full", range.full},
                 {"bytes", range.bytes},
                 {"debt_bytes", range.debt_bytes}});

@@ -33,7 +33,7 @@ std::optional<Rates> RatesBetween(const wire::LaneTotals& before, const wire::La
 // Each of its copies must then have etcd note every write.
 bool NeedsMarks(const RangeStatus& range) {
   const size_t member_count = range.route.range.replicas.size();
-  return range.serving &&
+  return range.serving && range.witnesses.empty() &&
          range.caught_up.size() < std::max<size_t>(member_count, wire::kReplicaCount);
 }
 
@@ -44,7 +44,8 @@ bool NeedsMarksOf(const std::string& name, const RangeStatus& range, const Clust
   const auto is_absent_member = [&](const NodeStatus& node) {
     return !node.up && Has(members, node.member.name);
   };
-  return Has(members, name) && std::ranges::count_if(status.nodes, is_absent_member) == 1;
+  return range.witnesses.empty() && Has(members, name) &&
+         std::ranges::count_if(status.nodes, is_absent_member) == 1;
 }
 
 // Under --ack memory one mark covers a node's whole run, but the node may have yet to leave it.

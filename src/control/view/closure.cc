@@ -120,6 +120,31 @@ std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState&
   return silent;
 }
 
+bool ReliesOnWitness(const RangeView& view, const Survey& survey, const std::string& node) {
+  for (const auto& [holder, copy] : view.replicas) {
+    const bool names_it = std::ranges::count(copy->witnesses.value, node, &log::Witness::node) > 0;
+    if (names_it && view.HasMember(holder) && copy->failure.empty()) return true;
+  }
+  const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+  const auto is_its = [&](const log::Note& note) { return note.range == view.id(); };
+  return inventory != nullptr && view.CaughtUp().size() < kReplicaCount &&
+         std::ranges::any_of(inventory->notes.value.kept, is_its);
+}
+
+std::vector<std::string> AwaitedWitnesses(const RangeView& view, const ClusterState& state,
+                                          const Survey& survey) {
+  std::vector<std::string> awaited;
+  if (view.HasQuorum()) return awaited;
+  const quorum::Verdict verdict = quorum::Decide(Gather(view, state, survey));
+  if (!quorum::NeedsWitnesses(verdict)) return awaited;
+  for (const log::Witness& witness : view.replicas.find(verdict.best)->second->witnesses.value) {
+    if (state.IsLost(witness.node) || survey.FindInventory(witness.node) != nullptr) continue;
+    awaited.push_back(witness.node);
+  }
+  std::ranges::sort(awaited);
+  return awaited;
+}
+
 std::vector<Bounds> SettledRecoveryOrders(const ClusterState& state,
                                           const ClusterView& cluster_view) {
   std::vector<Bounds> settled;

@@ -35,6 +35,13 @@ std::set<std::string> NodesToTrust(const ClusterState& state, const Survey& surv
 std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
                                       const Survey& survey);
 
+// Whether some copy names the node as a witness, or its note may stand in for a missing copy.
+bool ReliesOnWitness(const RangeView& view, const Survey& survey, const std::string& node);
+
+// The silent witnesses that a take-over must hear, as too few of the range's copies vote.
+std::vector<std::string> AwaitedWitnesses(const RangeView& view, const ClusterState& state,
+                                          const Survey& survey);
+
 // The keys of the recovery orders that bar nothing, as ranges that they do not give up serve all
 // those keys and are in the map. Left in place, one would close a range that a later split makes
 // there.

@@ -111,6 +111,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
   node.summons_relay.ServeOn(loop, server_);
   node.steady_time.ServeOn(loop, server_);
+  node.notes.ServeOn(node, loop, server_);
   server_.ShedUnderOverload(loop);
 }
 

@@ -187,7 +187,8 @@ log::RangeState Contents::OutlineAtEnd(std::optional<std::string>* join_end) con
   log::RangeState outline{.range = state_.range,
                           .history = {.terms = {{state_.history.epoch()}}},
                           .sealed = state_.sealed,
-                          .swapping = state_.swapping};
+                          .swapping = state_.swapping,
+                          .witnesses = state_.witnesses};
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {
     if (record.kind() != log::Kind::kWrites && !outline.Apply(record)) return false;
     if (join_end != nullptr && record.kind() == log::Kind::kJoin)

@@ -23,6 +23,7 @@ Gauge disk_limit("weir_replica_disk_limit_bytes",
                  "The most that they may take: --disk-limit, or what the device leaves them");
 Gauge disk_room("weir_replica_disk_room_bytes", "What can be written before puts are refused");
 Gauge copies("weir_replica_copies", "Copies of ranges on this node, by their state", "state");
+Gauge kept_notes("weir_witness_kept_notes", "Ranges of which this node keeps a note");
 Gauge debt("weir_store_merge_debt_bytes", "What the merges that are due would read");
 Gauge waiting("weir_store_memtables_waiting", "Sealed memtables that are not flushed yet");
 
@@ -101,6 +102,7 @@ wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request)
   for (const auto& [range, removal_mark] : node.RecentRemovalMarks())
     add_forgotten(range, removal_mark);
   reply.clock_gap = {node.steady_time.Gap()};
+  reply.notes = {{node.notes.All(), node.journal->end(), node.journal->durable_end()}};
   return reply;
 }
 
@@ -132,6 +134,7 @@ void Gauges::Update() {
     immutable_count += replica.immutable_memtables;
   }
   part(copies).SetAll(std::move(states));
+  part(kept_notes).Set(inventory.notes.value.kept.size());
   part(debt).Set(debt_bytes);
   part(waiting).Set(immutable_count);
 }

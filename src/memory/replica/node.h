@@ -20,6 +20,7 @@
 #include "memory/replica/restart/receipts.h"
 #include "memory/replica/service.h"
 #include "memory/replica/summons_relay.h"
+#include "memory/replica/witness/notes.h"
 #include "memory/store/engine.h"
 #include "protocol/pool/regions.h"
 #include "protocol/topology/seen_marks.h"
@@ -87,7 +88,8 @@ class Node {
   EvidenceFile evidence_file{environment.files};
   DiskIdFile disk_id_file{environment.files};
   MarkArchive mark_archive{environment.files};
-  Receipts receipts;  // Not thread-safe.
+  Notes notes;
+  Receipts receipts{&notes};  // Not thread-safe.
   io::RecyclingDisk files_disk{environment.files};
   LogArchive log_archive{files_disk};
   std::unique_ptr<store::Engine> engine;

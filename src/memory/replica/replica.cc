@@ -500,7 +500,8 @@ wire::ReplicaSummary Replica::Summary() {
       .end_epoch = contents_->state().end_epoch,
       .join_end = std::move(join_end),
       .swapping = logged.swapping,
-      .credence = std::move(credence)};
+      .credence = std::move(credence),
+      .witnesses = {logged.witnesses}};
 }
 
 }  // namespace weir::replica

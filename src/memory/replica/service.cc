@@ -68,6 +68,8 @@ class MemoryService final : public Service {
 
   Replica* Find(RangeId range) override { return node_.Find(range); }
 
+  log::Note NoteOf(RangeId range) const override { return node_.notes.Of(range); }
+
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
   absl::Status NoteMark(uint64_t end, uint64_t revision) override {

@@ -13,6 +13,7 @@
 #include "common/io/loop/executor.h"
 #include "common/io/loop/loop.h"
 #include "memory/replica/repair/findings.h"
+#include "protocol/log/witnesses.h"
 #include "protocol/pool/arena.h"
 #include "protocol/topology/replica_sets.h"
 #include "protocol/topology/route.h"
@@ -143,6 +144,8 @@ class Service {
 
   // For the simulator's audit. Null if the node has not heard of the range.
   virtual Replica* Find(RangeId range) = 0;
+  // Likewise. Zeros if it has none.
+  virtual log::Note NoteOf(RangeId range) const = 0;
 
   // Never falls, unless the journal's disk is damaged or swapped. Thread-safe.
   virtual uint64_t journal_durable_end() = 0;

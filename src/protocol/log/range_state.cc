@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint8_t kErasedFlag = 1;
 constexpr uint8_t kSwappingFlag = 2;
+constexpr uint8_t kWitnessesFlag = 4;
 
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   WriteCoder coder;
@@ -143,6 +144,19 @@ bool ApplyIdentity(RangeState& state, std::string_view body) {
   return true;
 }
 
+bool ApplyWitnesses(RangeState& state, std::string_view body) {
+  Witnesses lists;
+  if (!Decode(body, lists)) return false;
+  const std::vector<Witness> before = std::exchange(state.witnesses, {});
+  for (std::string& node : lists.serving) {
+    const auto old = std::ranges::find(before, node, &Witness::node);
+    const bool served = old != before.end() && old->serves();
+    state.witnesses.push_back({std::move(node), served ? old->since : state.position()});
+  }
+  for (std::string& node : lists.retired) state.witnesses.push_back({std::move(node)});
+  return true;
+}
+
 }  // namespace
 
 RangeState RangeState::Found(const Descriptor& range) {
@@ -160,6 +174,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
       !reader(state.pins, state.end_epoch, state.sealed, state.reserved, flags) ||
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
+      ((flags & kWitnessesFlag) != 0 &&
+       (state.level < kWitnessLevel || !reader(state.witnesses))) ||
       (version >= 5 && !reader.done() && !reader(state.feed))) {
     return std::nullopt;
   }
@@ -171,7 +187,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   state.erased = (flags & kErasedFlag) != 0;
   state.swapping = (flags & kSwappingFlag) != 0;
   const bool may_swap = version >= 5 && state.range.replicas.size() == Votes::kSwapSize;
-  if (flags > (may_swap ? kErasedFlag | kSwappingFlag : kErasedFlag)) return std::nullopt;
+  if (flags >= 2 * kWitnessesFlag || (state.swapping && !may_swap)) return std::nullopt;
   state.retries = RetryTable(retries);
   return state;
 }
@@ -186,10 +202,12 @@ Epoch RangeState::SettledEpoch() const {
 }
 
 std::string RangeState::Serialize() const {
-  const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0);
+  const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0) |
+                        (witnesses.empty() ? 0 : kWitnessesFlag);
   const bool has_spans = level > kFirstLevel && deadlines.has_gaps();
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, flags, level, time, deadline_min, deadline_max) +
+         (witnesses.empty() ? "" : Encoded(witnesses)) +
          (feed.stream() != 0 || has_spans ? Encoded(feed) : "") +
          (has_spans ? Encoded(deadlines) : "");
 }
@@ -248,6 +266,8 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return ApplyClear(*this, record.body());
     case Kind::kFeed:
       return ApplyFeed(*this, record.body());
+    case Kind::kWitnesses:
+      return ApplyWitnesses(*this, record.body());
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

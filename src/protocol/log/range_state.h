@@ -9,6 +9,7 @@
 #include "protocol/log/history.h"
 #include "protocol/log/identities.h"
 #include "protocol/log/retry_table.h"
+#include "protocol/log/witnesses.h"
 #include "protocol/topology/route.h"
 #include "protocol/topology/votes.h"
 
@@ -39,6 +40,7 @@ struct RangeState {
   FeedState feed;
   // Finer than those bounds. They are stored only above the first level.
   DeadlineSpans deadlines{0, 0};
+  std::vector<Witness> witnesses;
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);

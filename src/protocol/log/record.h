@@ -35,6 +35,7 @@ enum class Kind : uint8_t {
   kClear = 14,
   kSwap = 15,
   kFeed = 16,
+  kWitnesses = 17,  // See protocol/log/witnesses.h.
 };
 
 // The end of a log: all that is needed to check or make the next record.

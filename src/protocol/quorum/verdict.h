@@ -64,6 +64,12 @@ Verdict Decide(const Evidence& evidence);
 // log's epoch, and who had promised no later one.
 bool NeedsRecheck(const Evidence& evidence, const Verdict& verdict);
 
+// Whether it must also hear each witness that the best log names, unless that is declared lost.
+// Both members that held a record may have gone back, and a note then shows it.
+inline bool NeedsWitnesses(const Verdict& verdict) {
+  return verdict.adoptable() && verdict.kind != Verdict::Kind::kVoters;
+}
+
 // The one of those nodes that has the best log; empty if none has a log.
 std::string BestOf(const Evidence& evidence, const Names& nodes);
 

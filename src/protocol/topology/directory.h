@@ -13,6 +13,7 @@
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route_map.h"
 #include "protocol/topology/seen_marks.h"
+#include "protocol/topology/witness_choice.h"
 
 namespace weir {
 
@@ -73,6 +74,7 @@ class Directory {
       has_moved |= old.epoch <= route.epoch && old.range.replicas != route.range.replicas;
     });
     if (has_moved) ++placement_version_;
+    if (has_moved || known->epoch < route.epoch) ++route_version_;
     routes_.Learn(route);
     memory_nodes_.insert(route.range.replicas.begin(), route.range.replicas.end());
     if (!RecoveredBetween(0, route.range.joined) || (known && known->range == route.range)) return;
@@ -126,6 +128,8 @@ class Directory {
   }
   // Rises whenever they may have changed.
   uint64_t placement_version() const { return placement_version_; }
+  // Rises whenever a range may have new replicas or a new owner.
+  uint64_t route_version() const { return route_version_; }
 
   // Whether an operator has declared it gone for good.
   void SetLost(const std::string& node, bool lost) {
@@ -137,6 +141,24 @@ class Directory {
   bool IsLost(const std::string& node) const {
     const std::lock_guard lock(mutex_);
     return lost_.contains(node);
+  }
+
+  void SetDraining(std::set<std::string> nodes) {
+    const std::lock_guard lock(mutex_);
+    draining_ = std::move(nodes);
+  }
+
+  // The memory nodes that are to stay.
+  std::vector<WitnessCandidate> WitnessCandidates() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<WitnessCandidate> nodes;
+    nodes.reserve(memory_nodes_.size());
+    for (const std::string& node : memory_nodes_) {
+      if (lost_.contains(node) || draining_.contains(node)) continue;
+      const auto zone = zones_.find(node);
+      nodes.push_back({node, zone == zones_.end() ? "" : zone->second});
+    }
+    return nodes;
   }
 
   SeenMarks& seen_marks() { return seen_marks_; }
@@ -167,9 +189,11 @@ class Directory {
   std::vector<RunningNode> roster_;
   RouteMap routes_;
   std::atomic<uint64_t> placement_version_ = 0;
+  std::atomic<uint64_t> route_version_ = 0;
   RecoveryOrders recovery_orders_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
+  std::set<std::string> draining_;
   uint32_t level_ = kFirstLevel;
   // Not ordered by address, or the simulator could not replay a seed.
   std::vector<std::pair<const void*, std::function<void()>>> listeners_;

@@ -5,6 +5,7 @@
 #include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/log/identities.h"
+#include "protocol/log/witnesses.h"
 #include "protocol/topology/route.h"
 #include "protocol/wire/continuity.h"
 #include "protocol/wire/credence.h"
@@ -46,6 +47,9 @@ enum class ReplicaCall : uint8_t {
   kSummon = 31,
   kAcceptClock = 60,
   kTrustDisks = 50,
+  kTakeNotes = 52,
+  kFenceWitness = 53,
+  kFreeNotes = 54,
   kTestify = 51,
 };
 
@@ -90,10 +94,12 @@ struct ReplicaSummary {
   std::optional<std::string> join_end;  // Where the last join that is only logged ends.
   bool swapping = false;                // At the end of its whole log. See Votes.
   Credence credence;
+  Since<14, std::vector<log::Witness>, IfUnknown::kOmit>
+      witnesses;  // Likewise at the end of its log.
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               immutable_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
               pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end,
-              swapping, credence)
+              swapping, credence, witnesses)
 
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
@@ -113,6 +119,15 @@ struct ClockGap {
   uint64_t lead_ms = 0;
   WEIR_FIELDS(lag_ms, lead_ms)
   bool operator==(const ClockGap&) const = default;
+};
+
+// What a node keeps as a witness, and what quorum::SpentNotes needs to know of its journal.
+struct KeptNotes {
+  std::vector<log::Note> kept;
+  uint64_t journal_end = 0;  // Behind all that the inventory shows.
+  uint64_t journal_durable_end = 0;
+  WEIR_FIELDS(kept, journal_end, journal_durable_end)
+  bool operator==(const KeptNotes&) const = default;
 };
 
 // Every replica that holds something. The range map can be rebuilt from these.
@@ -139,10 +154,11 @@ struct Inventory {
     uint64_t outvoted_count = 0;        // Copies, since it started.
     std::vector<std::string> refused_files;  // See io::RefusedFile.
     Since<14, ClockGap, IfUnknown::kOmit> clock_gap;
+    Since<14, KeptNotes, IfUnknown::kOmit> notes;
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
                 forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level,
-                outvoted_count, refused_files, clock_gap)
+                outvoted_count, refused_files, clock_gap, notes)
   };
   static constexpr size_t kIntervalCountMax = 64;
 

@@ -31,6 +31,7 @@
 #include "protocol/wire/snapshot_number.h"
 #include "protocol/wire/standby_calls.h"
 #include "protocol/wire/summons_calls.h"
+#include "protocol/wire/witness_calls.h"
 #include "testing/fuzz/schema.h"
 
 namespace weir::fuzz {
@@ -61,6 +62,7 @@ Lines Messages() {
                      FetchRows>();
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
   schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks, Testify>();
+  schema.AddMessages<TakeNotes, FenceWitness, FreeNotes>();
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});
   schema.Add(io::Bundle::Kind{});

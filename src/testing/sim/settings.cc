@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "protocol/wire/owner_calls.h"
+
 namespace weir::sim {
 namespace {
 
@@ -161,9 +163,14 @@ Settings Settings::Draw(Chance& chance, Faults faults) {
   settings.owner.feed_retention = settings.call_count % 8 == 0 ? settings.storm_length : 100'000h;
   // Few runs have so many clients that a range would forget any.
   if (settings.call_count % 5 != 0) settings.owner.old_retries_size_max = 0;
+  if (settings.call_count % 7 != 0) settings.level = kKnownLevel;
   const bool drawn = chance.OneIn(4);
   if (faults == Faults::kBySeed ? drawn : faults == Faults::kBeyond) GoBeyond(chance, settings);
   return settings;
+}
+
+bool Settings::HasWitnesses() const {
+  return level >= log::kWitnessLevel && owner.ack_disk && memory_count > wire::kReplicaCount;
 }
 
 std::string Settings::Describe() const {

@@ -117,6 +117,7 @@ struct Physics {
 struct Settings {
   static Settings Draw(Chance& chance, Faults faults);
   std::string Describe() const;
+  bool HasWitnesses() const;
 
   Physics physics;
 
@@ -129,6 +130,7 @@ struct Settings {
   replica::Options replica;
   pool::Arena::Options arena;
   bool separate_journal_disk = false;
+  uint32_t level = kFirstLevel;  // The cluster's.
 
   size_t client_count = 0;
   size_t calls_in_flight_max = 0;  // For each client.

@@ -18,6 +18,7 @@ constexpr Duration kBackoffMin = 500us;
 constexpr Duration kBackoffMax = 200ms;
 constexpr Duration kPumpRetry = 2ms;
 constexpr Duration kMarkRetry = 50ms;
+constexpr Duration kIdleMarkRetry = 500ms;  // No write waits for it.
 constexpr Duration kSilentAfter = 250ms;
 // A founder that lacks a range this new is probably about to apply the split, which beats a copy.
 constexpr Duration kSplitGrace = 500ms;
@@ -220,7 +221,8 @@ void Follower::Pump() {
   if (streaming() && link_.sent < log_.window().start()) return Detach("it fell too far behind");
   Book();
   PostVerbs();
-  if (log_.wants_marks()) RequestMark();
+  // Under --ack memory one mark covers the node's whole run. It is left while etcd is there.
+  if (!link_.ack_disk || log_.wants_marks()) RequestMark();
   if (!streaming()) return;
   if (const std::optional<Instant> expiry = link_.segments.single_expiry()) {
     lane_.loop.now() < *expiry ? pump_timer_.NoLaterThan(*expiry) : void(Shrink());
@@ -363,11 +365,12 @@ void Follower::PostVerbs() {
 }
 
 void Follower::RequestMark() {
-  if (!counts() || held() <= std::max(link_.mark_asked, log_.commit())) return;
+  const Position beyond = link_.ack_disk ? log_.commit() : 0;
+  if (!counts() || held() <= std::max(link_.mark_asked, beyond)) return;
   if (link_.marks_pending >= kMarksPendingMax) return;
-  if (lane_.loop.now() < link_.next_mark) return pump_timer_.NoLaterThan(link_.next_mark);
+  const Instant allowed = link_.mark_failed_at + (log_.wants_marks() ? kMarkRetry : kIdleMarkRetry);
+  if (lane_.loop.now() < allowed) return pump_timer_.NoLaterThan(allowed);
   ++link_.marks_pending;
-  // Under --ack memory one mark covers the node's whole run.
   link_.mark_asked = link_.ack_disk ? held() : UINT64_MAX;
   const auto done = [this, asked = link_.mark_asked](const auto& result) {
     if (result.code == rpc::Code::kRevoked) return Detach(result.detail);
@@ -376,7 +379,7 @@ void Follower::RequestMark() {
       link_.marked = std::max(link_.marked, asked);
     } else {
       link_.mark_asked = link_.marked;
-      link_.next_mark = lane_.loop.now() + kMarkRetry;
+      link_.mark_failed_at = lane_.loop.now();
     }
     log_.OnFollowerProgress();
   };

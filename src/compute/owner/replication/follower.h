@@ -140,7 +140,7 @@ class Follower final : Peer::Subscriber {
 
     Position mark_asked = 0;
     size_t marks_pending = 0;
-    Instant next_mark;
+    Instant mark_failed_at = Instant::min();
 
     uint32_t level = 0;  // Of its folders.
     bool raising_level = false;

@@ -5,6 +5,7 @@
 
 #include "common/rpc/caller.h"
 #include "compute/owner/reads/read_share.h"
+#include "compute/owner/replication/note_link.h"
 #include "compute/owner/takeover/indexed_inventory.h"
 #include "protocol/lease/lease_holder.h"
 #include "protocol/pool/queue_pair.h"
@@ -42,6 +43,7 @@ class Peer final : pool::QueuePair::Listener {
   const std::string& name() const { return name_; }
   const std::string& address() const { return calls_.endpoint().address; }
   rpc::Caller& calls() { return calls_; }
+  NoteLink& notes() { return notes_; }
   // Using it keeps the node's beats brisk.
   pool::QueuePair& verbs();
   // How overdue the node's answer to a verb is. Its disk has no part in that.
@@ -94,6 +96,7 @@ class Peer final : pool::QueuePair::Listener {
   Instant silent_since_;
   io::Timer reset_timer_{loop_, [this] { ResetSilentConnections(); }};
   ReadShare read_share_;
+  NoteLink notes_{loop_, calls_};
 };
 
 }  // namespace weir::owner

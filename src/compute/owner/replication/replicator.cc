@@ -16,10 +16,11 @@ constexpr size_t kRecordSizeWanted = 32 * kKiB;
 constexpr size_t kWaiterCountMax = 100'000;
 // A quorum that has committed nothing for this long gets no new writes.
 constexpr Duration kUnresponsiveAfter = 250ms;
-// How long a commit waits for the third copy alone, before it also tries etcd.
+// How long a commit waits for the third copy alone, before it also tries the witnesses or etcd.
 constexpr Duration kThirdCopyPatience = 3ms;
-// For so long after etcd was the quicker, it is tried at once.
-constexpr Duration kThirdCopyDistrust = 250ms;
+// They are tried at once while more than this share of the last few commits has done without it.
+constexpr float kLateShareMax = 0.25F;
+constexpr float kLateShareWeight = 0.125F;
 constexpr Duration kIdleAfter = 50ms;
 constexpr Duration kShrinkAfter = 1s;
 // How long a rival that has fenced a minority gets to fence a majority.
@@ -83,6 +84,8 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       late != adoption.unanswered.end() ? follower.Await(*late->second) : follower.Attach();
     }
   }
+  witnesses_.Update();
+  witness_keeper_.Hurry();
 }
 
 size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes) {
@@ -156,6 +159,7 @@ const Follower* Replicator::learner() const {
 
 void Replicator::ChangeReplicas(std::vector<std::string> names, bool swapping) {
   WEIR_CHECK(settled());
+  former_sets_.Retire(range().replicas, state_.swapping, lane_.loop.ExactNow());
   Append(swapping ? log::Kind::kSwap : log::Kind::kReplicas, log::Replicas{std::move(names)});
   MarkUrgent();
   newcomer_ = nullptr;
@@ -165,6 +169,15 @@ void Replicator::ChangeReplicas(std::vector<std::string> names, bool swapping) {
     if (stays && !follower.member()) newcomer_ = &follower;
     follower.Become(stays ? Role::kMember : Role::kRetired);
   }
+  witness_keeper_.Hurry();
+}
+
+void Replicator::ChangeWitnesses(const log::Witnesses& named) {
+  WEIR_CHECK(serving() && settled());
+  Append(log::Kind::kWitnesses, named);
+  MarkUrgent();
+  witnesses_.Update();
+  witness_keeper_.Hurry();
 }
 
 void Replicator::RaiseLevel(uint32_t level) {
@@ -174,7 +187,9 @@ void Replicator::RaiseLevel(uint32_t level) {
   for (Follower& follower : followers_) {
     if (follower.attached()) reached = follower.Reach(level) && reached;
   }
-  if (reached && OfMajority(&Follower::attached)) Append(log::Kind::kLevel, log::Level{level});
+  if (!reached || !OfMajority(&Follower::attached)) return;
+  Append(log::Kind::kLevel, log::Level{level});
+  witness_keeper_.Hurry();
 }
 
 uint64_t Replicator::NextRound() {
@@ -367,8 +382,7 @@ Position Replicator::HeldByThree() const {
   std::array<Position, Votes::kSwapSize> highest{};  // Descending.
   for (const Follower& follower : followers_) {
     const bool is_known = &follower != newcomer_ || commit_ >= newcomer_added_at_;
-    const bool is_ours =
-        follower.counts() || OnMajority(&Follower::confirmed_round) >= follower.attached_round();
+    const bool is_ours = follower.counts() || IsConfirmed(follower.attached_round());
     Position held = follower.member() && is_known && is_ours ? follower.held() : 0;
     for (Position& place : highest) {
       if (held > place) std::swap(held, place);
@@ -378,17 +392,26 @@ Position Replicator::HeldByThree() const {
   return needs_four ? highest.back() : highest[wire::kReplicaCount - 1];
 }
 
+bool Replicator::IsConfirmed(uint64_t round) const {
+  return OnMajority(&Follower::confirmed_round) >= round;
+}
+
+Position Replicator::HeldByQuorumWithout(const std::string& node) const {
+  return OnMajority([&](const Follower& follower) {
+    return follower.peer().name() == node ? 0 : follower.held();
+  });
+}
+
 Position Replicator::Committable() const {
   const Position on_three = std::min(OnMajority(&Follower::held), HeldByThree());
-  return std::max(on_three, OnMajority(&Follower::marked));
+  return std::max({on_three, witnesses_.Noted(), OnMajority(&Follower::marked)});
 }
 
 bool Replicator::ThirdCopyIsLate(Position committable) {
   const Position on_majority = OnMajority(&Follower::held);
   const Position on_three = HeldByThree();
   const Instant now = lane_.loop.now();
-  if (committable > std::max(on_three, commit_)) third_distrusted_until_ = now + kThirdCopyDistrust;
-  if (on_majority <= std::max(committable, commit_)) {
+  if (on_majority <= std::max(committable, commit_) || on_majority < first_commit_) {
     third_timer_.Cancel();
     return false;
   }
@@ -397,22 +420,24 @@ bool Replicator::ThirdCopyIsLate(Position committable) {
     third_due_ = now + kThirdCopyPatience;
   }
   // Under --ack memory each replica is asked only once.
-  if (now >= third_due_ || now < third_distrusted_until_ || !lane_.options.ack_disk) return true;
+  if (now >= third_due_ || late_share_ > kLateShareMax || !lane_.options.ack_disk) return true;
   third_timer_.NoLaterThan(third_due_);
   return false;
 }
 
 void Replicator::AdvanceQuorum() {
   const Position held = Committable();
-  wants_marks_ = ThirdCopyIsLate(held);
   // Records of earlier epochs commit only together with this epoch's start record.
   if (!frozen_ && held > commit_ && held >= first_commit_) {
     const bool urgent_commits = commit_ < urgent_ && held >= urgent_;
     commit_ = held;
+    late_share_ += kLateShareWeight * ((HeldByThree() < held ? 1.0F : 0.0F) - late_share_);
     uncommitted_since_ = lane_.loop.now();
     if (urgent_commits) std::ranges::for_each(followers_, &Follower::Tell);
     commit_waiters_.Release(commit_, Succeed);
   }
+  // Only now, as a witness may count from this commit point on.
+  wants_marks_ = ThirdCopyIsLate(held) && !witnesses_.Ask();
   round_waiters_.Release(LastConfirmed(), Succeed);
   listener_.OnProgress();
 }

@@ -6,9 +6,12 @@
 #include "common/base/check.h"
 #include "compute/owner/replication/follower.h"
 #include "compute/owner/replication/log_window.h"
+#include "compute/owner/replication/witness_keeper.h"
+#include "compute/owner/replication/witnesses.h"
 #include "compute/owner/takeover/takeover.h"
 #include "compute/owner/wait_queue.h"
 #include "protocol/log/write_coder.h"
+#include "protocol/topology/set_history.h"
 
 namespace weir::owner {
 
@@ -22,8 +25,9 @@ namespace weir::owner {
 //   2. It does not move until a majority holds this epoch's start record. An earlier epoch's record
 //      could be on a majority and yet be cut by a log of a higher rank.
 //   3. The window has every record of this epoch that has yet to commit.
-//   4. Three members have held the log up to the commit point, or else etcd has marks that cover it
-//      from a majority. So two disks that go back in time cannot take it away unnoticed.
+//   4. Three members have held the log up to the commit point, or a witness has noted it, or etcd
+//      has marks that cover it from a majority. So two disks that go back in time cannot take it
+//      away unnoticed.
 //
 // Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
 // verb that was posted after NextRound() returned n. Every majority is one of the Votes of the
@@ -76,7 +80,7 @@ class Replicator {
   // Has the replicas apply all that was appended so far as soon as it commits.
   void MarkUrgent() { urgent_ = appended(); }
 
-  // The start record, and every split, pin and change of the replica set so far, has committed.
+  // The start record, and every split, pin and change of members or witnesses, has committed.
   bool settled() const { return commit_ >= urgent_; }
   // Retires any other learner. The name is not a member's; if it is empty, there is no learner.
   void SetLearner(const std::string& name);
@@ -85,6 +89,9 @@ class Replicator {
   // Requires settled(). The set must differ from the last by one member, or by the learner.
   // After a swap it may also be the same, and must have the two that stay.
   void ChangeReplicas(std::vector<std::string> names, bool swapping);
+
+  // Requires settled().
+  void ChangeWitnesses(const log::Witnesses& named);
 
   // Logs that level once every attached replica has it in its folders; so call it now and then. Any
   // other replica must save it before it attaches.
@@ -106,7 +113,8 @@ class Replicator {
 
   // Whether a quorum follows the log, and has not left it uncommitted for long.
   bool responsive() const;
-  // Whether a quorum holds records that wait for etcd, as the third copy is late.
+  // Whether a quorum holds records that wait for etcd, as the third copy and the witnesses are
+  // late.
   bool wants_marks() const { return wants_marks_; }
   // The bytes that have yet to commit, unless only a freeze holds them back.
   size_t backlog() const;
@@ -134,10 +142,14 @@ class Replicator {
   // In any role. None is ever removed.
   const std::deque<Follower>& followers() const { return followers_; }
 
+  const SetHistory& former_sets() const { return former_sets_; }
+
   // The members that an operator has declared lost.
   size_t CountLost() const;
 
-  // For followers.
+  // For followers and witnesses.
+  Position HeldByQuorumWithout(const std::string& node) const;
+  bool IsConfirmed(uint64_t round) const;
   const log::History& history() const { return state_.history; }
   const LogWindow& window() const { return window_; }
   Duration age() const { return lane_.loop.now() - began_; }
@@ -212,8 +224,10 @@ class Replicator {
   log::WriteCoder coder_;
   size_t record_size_expected_ = kKiB;
   std::deque<Follower> followers_;
+  Witnesses witnesses_{lane_, *this};
   Wants wants_;
   Instant began_;
+  SetHistory former_sets_{began_};
   const bool sole_copy_;
 
   Position commit_;
@@ -229,7 +243,7 @@ class Replicator {
   // The third copy is late unless it holds the log this far by then.
   Position third_target_ = 0;
   Instant third_due_;
-  Instant third_distrusted_until_;
+  float late_share_ = 0;  // Of the last few commits, those that it has missed.
   // The latest member, and the end of a record by which the set has it.
   const Follower* newcomer_ = nullptr;
   Position newcomer_added_at_ = 0;
@@ -249,6 +263,7 @@ class Replicator {
   io::Timer rival_timer_;
   io::Timer lost_log_timer_;
   io::Timer lost_node_timer_;
+  WitnessKeeper witness_keeper_{lane_, *this};
 };
 
 }  // namespace weir::owner

@@ -10,6 +10,7 @@
 #include "compute/owner/takeover/cleanup.h"
 #include "compute/owner/takeover/successor_range.h"
 #include "protocol/quorum/latest_copy.h"
+#include "protocol/wire/witness_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -28,6 +29,8 @@ constexpr int kRecheckPatience = 4;
 // Until the back-off has grown to this, replicas that lack a new range are given time to apply the
 // split, which is far quicker than a copy.
 constexpr Duration kSplitBackoff = 256ms;
+// Until it has grown to this, voters that have all restarted wait for the witnesses too.
+constexpr Duration kWitnessBackoff = 8ms;
 
 Counter rechecks("weir_owner_takeover_rechecks_total",
                  "Attempts at a take-over that needed a round trip to check their fences");
@@ -92,7 +95,9 @@ void Takeover::AttemptIfAbleToCommit() {
   }
   epoch_ = take_.epoch + 1;
   std::string usual = std::exchange(obstacle_, CommitCheck::kObstacle);
-  commit_check_.emplace(lane_, nodes_, take_.optional ? kMove : kFailOver,
+  Descriptor range = take_.range;
+  range.replicas = nodes_;
+  commit_check_.emplace(lane_, std::move(range), take_.optional ? kMove : kFailOver,
                         [this, usual = std::move(usual)](bool passed) {
                           if (!passed) return std::exchange(done_, nullptr)(std::nullopt);
                           commit_check_.reset();
@@ -487,6 +492,34 @@ void Takeover::Recheck(const quorum::Verdict& verdict) {
     };
     lane_.PeerNamed(node).calls().Call(wire::Advance{fenced_.at(node).ticket},
                                        phase_.Guard(on_checked));
+  }
+  const bool doubts_voters = asked_last_owner_ && backoff_ < kWitnessBackoff;
+  if (!take_.accept_loss && (quorum::NeedsWitnesses(verdict) || doubts_voters)) {
+    AskWitnesses(verdict);
+  }
+}
+
+// The basis is fenced by now. So if a witness restarts and forgets its promise, no earlier owner
+// gets the confirmation that it would need to count it again.
+void Takeover::AskWitnesses(const quorum::Verdict& verdict) {
+  const log::RangeState& log = logs_.at(verdict.best);
+  for (const log::Witness& witness : log.witnesses) {
+    if (lane_.directory.IsLost(witness.node)) continue;
+    ++unanswered_;
+    obstacle_ = "its replicas have restarted, and a witness has yet to answer";
+    const auto on_note = [this, verdict, node = witness.node,
+                          rank = log.history.rank()](const rpc::Result<log::Note>& result) {
+      if (!result.ok()) {
+        return RetrySoon(fmt::format("its witness {} cannot be fenced: {}", node, result.detail));
+      }
+      evidence_.committed = std::max(evidence_.committed, result.reply.rank());
+      if (rank < evidence_.committed)
+        return RetrySoon("its replicas lack what a witness has noted");
+      if (--unanswered_ == 0) Adopt(verdict);
+    };
+    lane_.PeerNamed(witness.node)
+        .calls()
+        .Call(wire::FenceWitness{take_.range.id, epoch_}, phase_.Guard(on_note));
   }
 }
 

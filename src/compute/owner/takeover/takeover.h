@@ -52,6 +52,9 @@ struct Adoption {
 // most members vote, the lane has a route for the keys, and the epoch tells of no recovery that the
 // log lacks. They are also searched once for a later log, if it has long found none to adopt.
 //
+// Without a majority of voters, that round trip also fences the witnesses that the log names, and
+// no log below a note is adopted.
+//
 // If most members have restarted since the log last named them, their disks may be old ones.
 // They are then compared with the marks that this node has seen, and the last owner is asked how
 // far the log had committed.
@@ -110,6 +113,7 @@ class Takeover {
   Names OldDisksIn(const quorum::Verdict& verdict) const;
   void AskLastOwner(const quorum::Verdict& verdict);
   void Recheck(const quorum::Verdict& verdict);
+  void AskWitnesses(const quorum::Verdict& verdict);
   void Adopt(const quorum::Verdict& verdict);
   void RetrySoon(std::string obstacle);
 

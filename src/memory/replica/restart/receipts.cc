@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "memory/replica/restart/stored.h"
+#include "memory/replica/witness/notes.h"
 
 namespace weir::replica {
 namespace {
@@ -101,7 +102,7 @@ void Receipts::RepeatLatest(journal::Journal& journal) const {
 }
 
 journal::Offset Receipts::Carry(journal::Journal& journal, const Trimming& trimming) {
-  const uint64_t size = (saved_.size() + 1) * kEntrySize;
+  const uint64_t size = (saved_.size() + (notes_ ? notes_->count() : 0) + 1) * kEntrySize;
   const uint64_t spacing = std::clamp(trimming.lag_max, kSpacingMin * size, kSpacingMax * size);
   const bool is_due = round_start_ + spacing < trimming.needed_from ||
                       round_start_ < std::max(trimming.wanted_from, trimmed_);
@@ -124,6 +125,7 @@ void Receipts::IssueRound(journal::Journal& journal) {
   for (const auto& [range, replay_from] : saved_) {
     Enqueue(journal, {round_start_, disk_id(), range, replay_from});
   }
+  if (notes_) notes_->Repeat(journal);
   round_end_ = journal.end();
   journal.StartCommit();
 }

@@ -9,6 +9,8 @@
 
 namespace weir::replica {
 
+class Notes;
+
 // The journal's word that the data disk durably holds something: a disk id, and perhaps a
 // checkpoint.
 struct Receipt {
@@ -24,11 +26,14 @@ struct Receipt {
 // names is older than the journal. A receipt is issued only afterwards, so no crash can make a disk
 // seem old, and nothing waits for one. The latest is also the journal's note, and outlasts
 // trimming. The others are issued again, in a round, before the journal is trimmed past them. So
-// there is always one for each checkpoint, however long its range has been quiet.
+// there is always one for each checkpoint, however long its range has been quiet. A round also
+// repeats the node's Notes.
 //
 // Only recovery and then the job scheduler's loop use it.
 class Receipts {
  public:
+  explicit Receipts(Notes* notes = nullptr) : notes_(notes) {}
+
   // Recovery calls these in this order.
   void OnRestored(RangeId range, journal::Offset replay_from);
   // Its loss is known, and says nothing about the rest of the disk.
@@ -76,6 +81,7 @@ class Receipts {
   void IssueRound(journal::Journal& journal);
   void NoteLatest(journal::Journal& journal);
 
+  Notes* notes_;
   std::map<RangeId, journal::Offset> saved_;
   std::set<RangeId> lost_;
   std::set<RangeId> overruled_;

@@ -161,6 +161,9 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
         if (entry.kind == static_cast<uint8_t>(EntryKind::kReceipt)) {
           return node.receipts.Replay(entry.bytes);
         }
+        if (entry.kind == static_cast<uint8_t>(EntryKind::kNotes)) {
+          return node.notes.Replay(entry.bytes);
+        }
         journal::Offset end = 0;
         if (entry.kind == static_cast<uint8_t>(EntryKind::kGap) && Decode(entry.bytes, end)) {
           return account(offset, std::max(end, gap_end));

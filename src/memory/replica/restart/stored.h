@@ -18,6 +18,7 @@ enum class EntryKind : uint8_t {
   kGap = 7,      // For all ranges: the Offset below which the journal was found to lack entries.
   kReceipt = 8,  // For the node: a Receipt.
   kCredence = 9,  // The wire::Credence of the replica's rows.
+  kNotes = 10,    // For the node, as a witness: a list of log::Note.
 };
 
 struct CheckpointNote {

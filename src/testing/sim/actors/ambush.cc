@@ -19,7 +19,11 @@ void Nemesis::Ambush(const Moment& moment) {
   // From one round trip to the time that a replica needs to restart and catch up.
   const Duration length = chance_.Spread(chance_.OneIn(2) ? 4 * step : 64 * step, 256 * step);
   BackUp(chance_.Pick(moment.members));
-  const size_t target = moment.memory ? *moment.memory : chance_.Pick(moment.members);
+  size_t target = moment.memory ? *moment.memory : chance_.Pick(moment.members);
+  if (!moment.witnesses.empty() && chance_.OneIn(4)) {
+    BackUp(target = chance_.Pick(moment.witnesses));
+  }
+  if (!moment.witnesses.empty() && chance_.OneIn(2)) ShuffleDrains();
   for (uint64_t count = chance_.Between(1, 5); count > 0; --count) {
     const auto blow = static_cast<Blow>(chance_.Weighted(settings_.blows));
     const bool at_once = blow == Blow::kMuteOwner || blow == Blow::kEraseStep || !chance_.OneIn(3);

@@ -12,6 +12,7 @@ struct Moment {
   size_t compute = 0;            // The owner, or the one that wants to be.
   std::optional<size_t> memory;  // The replica that took the step, unless the owner did.
   std::vector<size_t> members;   // Never empty.
+  std::vector<size_t> witnesses;
 };
 
 }  // namespace weir::sim

@@ -63,7 +63,19 @@ bool Nemesis::AllUp() const {
          std::ranges::count_if(nodes_, is_down) == exile_count;
 }
 
+// Each compute node hears of other ones, so every change of owner changes the witnesses too.
+void Nemesis::ShuffleDrains() {
+  for (const auto& node : cluster_.computes) {
+    std::set<std::string> draining;
+    for (const auto& memory : cluster_.memories) {
+      if (chance_.OneIn(3)) draining.insert(memory->name());
+    }
+    if (node->directory() != nullptr) node->directory()->SetDraining(std::move(draining));
+  }
+}
+
 void Nemesis::Episode() {
+  if (settings_.HasWitnesses() && chance_.OneIn(3)) ShuffleDrains();
   if (settings_.actions[static_cast<size_t>(Action::kLoseDisk)] > 0 && chance_.OneIn(2)) {
     BackUp(chance_.Below(victims_.size()));
   }

@@ -68,6 +68,7 @@ class Nemesis {
   void SplitBrain(Duration end);
   bool IsClient(const Node& node) const;
   void Scramble(size_t round_count);
+  void ShuffleDrains();
   void JumpClock();
   void UpsetWrongMachine();
   Node& PickNode();

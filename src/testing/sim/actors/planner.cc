@@ -120,6 +120,7 @@ void Planner::StartCompute(ComputeNode& node, bool with_routes) {
       node.directory()->SetAddress(peer->name(), peer->name());
     }
     node.directory()->SetRoster(cluster_.Roster());
+    node.directory()->RaiseLevel(settings_.level);
   });
   if (with_routes) TellRoutes(node);
 }
@@ -416,8 +417,25 @@ void Planner::Survey() {
       memory.steady = memory.steady || Diagnose(memory.crashed_at).empty();
     }
   }
+  FreeSpentNotes();
   for (Lane& lane : lanes_) AskLane(lane);
   for (size_t index = 0; index < memories_.size(); ++index) AskMemory(index);
+}
+
+void Planner::FreeSpentNotes() {
+  quorum::SpentNotes::Inventories all;
+  for (const Memory& memory : memories_) {
+    if (lost_.contains(memory.name())) continue;
+    if (!inventories_.contains(memory.name())) return;
+    all[memory.name()] = &inventories_.at(memory.name());
+  }
+  const quorum::SpentNotes::ByNode spent = spent_notes_.Find(all);
+  for (Memory& memory : memories_) {
+    if (!spent.contains(memory.name())) continue;
+    memory.caller->Call(wire::FreeNotes{spent.at(memory.name())}, [](const auto& /*result*/) {});
+  }
+  inventories_.clear();
+  notes_swept_at_ = world().now();
 }
 
 void Planner::AskLane(Lane& lane) {
@@ -447,6 +465,7 @@ void Planner::AskMemory(size_t index) {
       }
     }
     memory.answer = result.reply.replicas;
+    if (result.ok() && asked_at > notes_swept_at_) inventories_[memory.name()] = result.reply;
     if (!result.ok()) memory.answer_asked_at = Duration::min();
     if (memories_.size() == wire::kReplicaCount && node.boot_id() == boot_id &&
         !(memory.whole && memory.steady) && VotesOnEveryKey(memory.answer) &&

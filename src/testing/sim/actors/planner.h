@@ -5,8 +5,9 @@
 
 #include "common/rpc/caller.h"
 #include "control/view/cluster_view.h"
-#include "protocol/wire/inventory_calls.h"
+#include "protocol/quorum/spent_notes.h"
 #include "protocol/wire/owner_calls.h"
+#include "protocol/wire/witness_calls.h"
 #include "testing/sim/world/nodes.h"
 
 namespace weir::sim {
@@ -108,6 +109,7 @@ class Planner final : public Node {
   void NoticeJoins();
 
   void Survey();
+  void FreeSpentNotes();
   void AskLane(Lane& lane);
   void AskMemory(size_t index);
   void Found();
@@ -131,6 +133,9 @@ class Planner final : public Node {
   std::map<RangeId, Range> ranges_;
   std::map<RangeId, Range> joined_;  // Into the ranges below.
   std::set<std::string> lost_;
+  quorum::SpentNotes spent_notes_;
+  Duration notes_swept_at_{};
+  std::map<std::string, wire::Inventory::Reply> inventories_;  // Asked for since then.
   RecoveryOrders recovery_orders_;
   Descriptor first_range_;
   RangeId last_chosen_ = 0;

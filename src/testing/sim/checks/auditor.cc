@@ -44,6 +44,12 @@ Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
         if (Refresh(range, memory)) Audit(range);
       }
     });
+    NodeAt(memory).set_mark_watch([this, memory](RangeId id, bool covers_run) {
+      if (!ranges_.contains(id)) return;
+      Copy& copy = ranges_.at(id).copies[memory];
+      if (covers_run) copy.marked.first = UINT64_MAX;
+      if (copy.holding) copy.marked = std::max(copy.marked, copy.holding->history.rank());
+    });
   }
 }
 
@@ -74,6 +80,7 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
   // Whatever the owners of a sealed range still do, its keys are elsewhere.
   if (range.joined_away && log.state().sealed != 0) return;
   Reign& reign = ReignOf(range, compute, lane, log);
+  if (reign.witnesses != log.state().witnesses) reign.witnesses = log.state().witnesses;
   if (log.commit() > reign.commit) {
     if (reign.commit < reign.reshaped_at && reign.reshaped_at <= log.commit()) {
       if (reign.reshaped_at > range.committed_set_at) {
@@ -361,6 +368,7 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
   const Holding& stale = *range.copies[memory].holding;
   const std::string& holder = NodeAt(memory).name();
   if (!Has(stale.set, holder) || range.AllIn(stale.history)) return;
+  CheckRefuted(range, stale);
   size_t outranked = 0;
   std::vector<std::string> voters;
   size_t suspects = 0;
@@ -388,6 +396,33 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
     Fail(range, fmt::format("the log on {} could be adopted, but lacks committed records", holder));
   } else if (faultless >= size - 1) {
     Fail(range, fmt::format("one old disk would let the stale log on {} be adopted", holder));
+  }
+}
+
+// Nor after two nodes have gone back: three of those that it names know better, or two have marks.
+void Auditor::CheckRefuted(const Range& range, const Holding& stale) {
+  if (stale.set.size() < wire::kReplicaCount) return;
+  const log::Rank rank = stale.history.rank();
+  size_t refuting = 0;
+  size_t marked = 0;
+  for (size_t memory = 0; memory < range.copies.size(); ++memory) {
+    const MemoryNode& node = NodeAt(memory);
+    const std::optional<Holding>& other = range.copies[memory].holding;
+    const bool is_member = Has(stale.set, node.name());
+    const bool is_witness =
+        Has(stale.witnesses.serving, node.name()) || Has(stale.witnesses.retired, node.name());
+    if (!is_member && !is_witness) continue;
+    const bool may_have_lost = node.service() == nullptr || node.loss_count() > 0;
+    const bool by_copy = is_member && (!other || other->buried ||
+                                       std::max(other->history.rank(), other->removal_mark) > rank);
+    if (may_have_lost || by_copy ||
+        (is_witness && node.service()->NoteOf(range.id).rank() > rank)) {
+      ++refuting;
+    }
+    if (is_member && range.copies[memory].marked > rank) ++marked;
+  }
+  if (refuting < wire::kReplicaCount && marked < 2) {
+    Fail(range, fmt::format("two old disks would let the stale log to {} be adopted", rank.second));
   }
 }
 
@@ -433,6 +468,9 @@ void Auditor::Announce(Phase phase, const Range& range, size_t compute,
   Moment moment{phase, range.id, compute, memory};
   for (const std::string& name : range.reigns.rbegin()->second.set) {
     moment.members.push_back(IndexOf(name));
+  }
+  for (const log::Witness& witness : range.reigns.rbegin()->second.witnesses) {
+    moment.witnesses.push_back(IndexOf(witness.node));
   }
   on_moment_(moment);
 }

@@ -35,6 +35,7 @@ class Auditor {
     uint64_t loss_count = 0;
     uint64_t fingerprint = 0;
     Position counted = 0;  // Owners have counted on it for this much of the committed log.
+    log::Rank marked;      // What etcd's mark covers.
     Position owed = 0;     // It must not vote with less.
     // What had committed when it was first fenced since its node started, unless it has voted since
     // then. It must not leave quarantine with less.
@@ -58,6 +59,7 @@ class Auditor {
     // The end of its newest start record, split or change of the set, and the set there.
     Position reshaped_at = 0;
     std::vector<std::string> set;
+    std::vector<log::Witness> witnesses;
     bool sealed = false;  // At the end of its log.
     bool has_served = false;
     Bounds first_keys;  // With those of its join.
@@ -102,6 +104,7 @@ class Auditor {
   void CheckLatestReign(const Range& range);
   void CheckCopy(const Range& range, size_t memory);
   void CheckAdoptable(const Range& range, size_t memory);
+  void CheckRefuted(const Range& range, const Holding& stale);
   bool ShowsSuccessorRange(const Range& range, const Holding& stale) const;
   void CheckSplits(const Range& range, size_t memory, const Holding& before);
 

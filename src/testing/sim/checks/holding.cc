@@ -21,6 +21,9 @@ void Extend(Holding& holding, std::string_view records) {
       holding.set = std::move(set.names);
       holding.swapping = swaps;
     }
+    if (log::Witnesses named; kind == log::Kind::kWitnesses && Decode(record->body(), named)) {
+      holding.witnesses = std::move(named);
+    }
     if (log::Split split;
         kind == log::Kind::kSplit && Decode(record->body(), split) && split.child != 0) {
       holding.unapplied_splits.push_back({record->end().position, split.child});
@@ -43,6 +46,7 @@ Holding Holding::Of(replica::Replica& replica) {
   holding.applied = contents->applied();
   holding.history = contents->state().history;
   holding.set = contents->state().range.replicas;
+  holding.witnesses = log::Witnesses::Of(contents->state().witnesses);
   holding.swapping = contents->state().swapping;
   holding.sealed = contents->state().sealed != 0;
   for (Position from = holding.applied; from < contents->end();) {

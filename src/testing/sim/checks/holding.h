@@ -28,6 +28,7 @@ struct Holding {
   // With all that has arrived, committed or not.
   log::History history;
   std::vector<std::string> set;
+  log::Witnesses witnesses;
   bool swapping = false;
   bool sealed = false;
   std::vector<Split> unapplied_splits;

@@ -168,7 +168,8 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
       if (writes) refused_for_clocks_[call.client] = tick_;
     } else if (status.message == wire::Write::kOvertaken) {
       // Slow disks can hold a write at a hot key for that long in a healthy cluster too.
-      allowed = allowed || world_.now() >= earliest_due_times_.at(index);
+      const auto due = earliest_due_times_.find(index);
+      allowed = allowed || (due != earliest_due_times_.end() && world_.now() >= due->second);
     } else if (writes && call.began <= refused_for_clocks_[call.client]) {
       allowed = true;  // A client sheds the writes that wait behind a refused one.
     }

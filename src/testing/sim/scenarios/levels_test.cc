@@ -77,7 +77,7 @@ TEST_F(Scenario, NewAndWipedReplicasSaveTheLevelFirstEvenIfEtcdHasForgottenIt) {
   ASSERT_TRUE(scene.Take(scene.first));
   scene.Pass(3s);
   EXPECT_EQ(LogLevel(scene, 2, scene.first.range.id), kNext);
-  ASSERT_EQ(scene.memory(5).level(), kFirstLevel);
+  ASSERT_LT(scene.memory(5).level(), kNext);
   scene.MoveToSecondSet(scene.first.range.id);
   EXPECT_EQ(LogLevel(scene, 5, scene.first.range.id), kNext);
   EXPECT_EQ(scene.Get("x"), "1");

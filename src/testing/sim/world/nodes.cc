@@ -86,7 +86,13 @@ void MemoryNode::Start() {
             if (token.ok()) mark_.doubt = doubt;
             return token;
           },
-      .leave_mark = [this](RangeId /*range*/, auto done) { LeaveMark(std::move(done)); },
+      .leave_mark =
+          [this](RangeId range, auto done) {
+            LeaveMark([this, range, done = std::move(done)](bool left) mutable {
+              if (left) mark_watch_(range, /*covers_run=*/!settings_.replica.ack_disk);
+              done(left);
+            });
+          },
       .check_marks = [this](bool anew,
                             auto done) { anew ? LeaveMark(std::move(done)) : done(!etcd_away_); },
       .level = [this] { return level_; },

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "protocol/topology/route.h"
+
+namespace weir {
+
+struct WitnessCandidate {
+  std::string node;
+  std::string zone;
+};
+
+// Up to two nodes that are no members of the range, in two zones if there are two. So no zone's
+// loss takes both. They are the first that qualify in an order that is the range's own, which
+// spreads the witnesses evenly, and gives every owner the same answer. It asks about few others.
+std::vector<std::string> ChooseWitnesses(const Descriptor& range,
+                                         const std::vector<WitnessCandidate>& candidates,
+                                         absl::FunctionRef<bool(const std::string&)> qualifies);
+
+}  // namespace weir
