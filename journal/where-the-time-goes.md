@@ -52,3 +52,7 @@ The model's very first run, on machines that had just started, missed 27%, with 
 - **Loading: waiting for the planner.** All load machines ended together, at a quarter of the rate that the cluster then carried. Copies were told to move 421 times in one run, and the rate slumped for 15 s.
 
 The owners' lanes and the proxies were busy, so they must be given less to do. The tail came from take-overs and from marks in etcd, so that coordination must change.
+
+## After batches, witnesses and lanes in phase: c4a65802
+
+The questions: do the gains that one machine shows for batches, witnesses, patient standbys and lanes in phase survive real packets, and how many lanes should a node of 8 cores have?
