@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/base/fetch_ahead.h"
 
 namespace weir::owner {
 namespace {
@@ -14,7 +15,8 @@ constexpr Duration kReach = 2min;
 constexpr uint64_t kOverdueUsMax = std::chrono::years(100) / 1us;
 constexpr size_t kIntervalCountMax = 16;
 // With more pending writes than this, a request is taken to meet one of them.
-constexpr size_t kSearchedCountMax = 1024;
+constexpr size_t kSearchedCountMax = 2048;
+constexpr size_t kBurstSize = 16;
 // Those who are kept off go on trying for a second.
 constexpr Duration kReservationLength = 500ms;
 constexpr Duration kDelayPeriod = 3ms;
@@ -33,8 +35,7 @@ KeyUses::Keys KeyUses::Keys::Of(std::span<const Operation> steps, const HashedKe
   if (steps.size() == 1) return Of(first);
   const auto [lowest, highest] = std::ranges::minmax_element(steps, {}, &Operation::key);
   Keys keys{KeySpan::Through(lowest->key, highest->key)};
-  for (const Operation& step : steps)
-    keys.slots.push_back(KeySlots::IndexOf(first.HashOf(step.key)));
+  for (const Operation& step : steps) keys.slots.push_back(KeySlots::KeyOf(first.HashOf(step.key)));
   return keys;
 }
 
@@ -62,7 +63,12 @@ KeyUses::KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots,
       held_size_max_(held_size_max) {}
 
 void KeyUses::Remove(Pending& write) {
-  for (const KeySlots::Index slot : write.slots) WEIR_CHECK(slots_[slot].pending_count-- > 0);
+  for (const KeySlots::Key key : write.slots) slots_.RemovePending(key);
+  if (List* list = write.list) {
+    WEIR_CHECK((*list)[write.place] == &write);
+    ((*list)[write.place] = list->back())->place = write.place;
+    list->pop_back();
+  }
   pending_.Remove(write.index);
 }
 
@@ -154,6 +160,13 @@ KeyUses::Range::Range(KeyUses& lane, Past past)
         lane.replies_.FailAny(read.to, rpc::Code::kRetry, "an earlier write has yet to commit");
       }) {}
 
+// A write that is held may outlast its range.
+KeyUses::Range::~Range() {
+  for (const List* list : {&listed_, &spanning_}) {
+    for (Pending* write : *list) write->list = nullptr;
+  }
+}
+
 bool KeyUses::Range::KeepsOff(const Keys& keys, Sender sender, Instant now) {
   if (reservation_->sender == sender || !reservation_->span.view().Overlaps(keys.span))
     return false;
@@ -170,7 +183,7 @@ bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Pl
     meets = past_.worked_out_at_ >= confirmed || WasUsed(*place, confirmed);
   }
   past_.any_.Note(now, sender);
-  for (const KeySlots::Index slot : keys.slots) lane_.slots_[slot].use.Note(now, sender);
+  for (const KeySlots::Key key : keys.slots) lane_.slots_.NoteUse(key, now, sender);
   if (keys.slots.empty()) past_.NoteInterval({KeptKeySpan(keys.span), now, sender});
   return meets;
 }
@@ -181,7 +194,7 @@ bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
   if (!counts(past_.any_)) return false;
   // Slots cannot be searched by a span.
   if (write.slots.empty() || counts(past_.floor_)) return true;
-  const auto slot_counts = [&](KeySlots::Index slot) { return counts(lane_.slots_[slot].use); };
+  const auto slot_counts = [&](KeySlots::Key key) { return counts(lane_.slots_.UseOf(key)); };
   const auto interval_counts = [&](const Past::Interval& interval) {
     return interval.time >= since && interval.sender != sender &&
            interval.span.view().Overlaps(write.span.view());
@@ -191,37 +204,31 @@ bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
 }
 
 bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {
-  const auto is_in_ring = [&](const Link& ring) {
-    size_t count = 0;
-    for (const Link* link = ring.next; link != &ring; link = link->next) {
-      const auto& write = static_cast<const Pending&>(*link);
-      if (++count > kSearchedCountMax ||
-          (write.sender != sender && write.span.view().Overlaps(keys.span))) {
-        return true;
-      }
+  const auto is_in_list = [&](const List& list) {
+    if (list.size() > kSearchedCountMax) return true;
+    for (size_t i = 0; i < list.size(); ++i) {
+      if (i + kBurstSize < list.size()) PrefetchLine(&list[i + kBurstSize]->sender);
+      if (list[i]->sender != sender && list[i]->span.view().Overlaps(keys.span)) return true;
     }
     return false;
   };
-  const auto is_in_slot = [&](KeySlots::Index index) {
-    const KeySlots::Slot& slot = lane_.slots_[index];
-    return slot.pending_count > 0 &&
-           (sender == kNobody || slot.pending_sender != static_cast<uint32_t>(sender));
+  const auto is_in_slot = [&](KeySlots::Key key) {
+    return lane_.slots_.HasPendingNotBy(key, sender);
   };
-  return is_in_ring(spanning_) ||
-         (keys.slots.empty() ? is_in_ring(listed_) : std::ranges::any_of(keys.slots, is_in_slot));
+  return (!spanning_.empty() && is_in_list(spanning_)) ||
+         (keys.slots.empty() ? is_in_list(listed_) : std::ranges::any_of(keys.slots, is_in_slot));
 }
 
 KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys) {
   const Sender sender = SenderOf(write);
   WEIR_CHECK(sender != kNobody);
-  const auto index = lane_.pending_.Add(keys.slots.empty() ? spanning_ : listed_, sender, keys);
+  List& list = keys.slots.empty() ? spanning_ : listed_;
+  const auto index = lane_.pending_.Add(list, sender, keys);
   Pending& pending = lane_.pending_[index];
   pending.index = index;
-  for (const KeySlots::Index its_slot : keys.slots) {
-    KeySlots::Slot& slot = lane_.slots_[its_slot];
-    const auto half = static_cast<uint32_t>(sender);
-    slot.pending_sender = slot.pending_count++ == 0 || slot.pending_sender == half ? half : kNobody;
-  }
+  pending.place = static_cast<uint32_t>(list.size());
+  PrefetchAhead(&list.emplace_back(&pending));
+  for (const KeySlots::Key key : keys.slots) lane_.slots_.AddPending(key, sender);
   const Instant now = lane_.loop_.now();
   const uint64_t pause_count = lane_.pause_count();
   const Duration left =
@@ -257,11 +264,25 @@ void KeyUses::Range::OnLogged(Place place, Position mark) {
   WEIR_CHECK(place->pause_count.has_value());
   if (!uncommitted_.empty()) WEIR_CHECK(uncommitted_.back().mark <= mark);
   if (HasReservation(*place)) reservation_.reset();
-  uncommitted_.Push({mark, place->due, *place->pause_count, std::move(place)});
+  const KeySlots::Key first_key = place->slots.empty() ? 0 : place->slots.front();
+  uncommitted_.Push({mark, place->due, *place->pause_count, first_key, std::move(place)});
+  PrefetchAhead(&uncommitted_.back());
 }
 
 void KeyUses::Range::OnCommit(Position commit) {
-  while (!uncommitted_.empty() && uncommitted_.front().mark <= commit) uncommitted_.Pop();
+  const std::span<Logged> writes = uncommitted_.items();
+  const auto count = static_cast<size_t>(
+      std::ranges::upper_bound(writes, commit, {}, &Logged::mark) - writes.begin());
+  for (size_t i = 0; i < count; ++i) {
+    if (i % kBurstSize == 0) {
+      for (const Logged& write : writes.subspan(i, std::min(kBurstSize, count - i))) {
+        PrefetchLine(write.place.get());
+        lane_.slots_.Prefetch(write.first_key);
+      }
+    }
+    writes[i].place = nullptr;
+  }
+  for (size_t i = 0; i < count; ++i) uncommitted_.Pop();
   reads_.Release(commit, [this](Held& read) {
     lane_.held_size_ -= read.size;
     read.resume();

@@ -51,12 +51,12 @@ class KeyUses {
     return party.value == 0 ? kNobody : party.value | 1;
   }
 
-  using Slots = absl::InlinedVector<KeySlots::Index, 8>;
+  using Slots = absl::InlinedVector<KeySlots::Key, 4>;
 
   // Those of one request. They point into it.
   struct Keys {
     static Keys Of(const HashedKey& key) {
-      return {KeySpan::Through(key.key, key.key), {KeySlots::IndexOf(key.hash)}};
+      return {KeySpan::Through(key.key, key.key), {KeySlots::KeyOf(key.hash)}};
     }
     static Keys Of(const Bounds& interval) { return {KeySpan::UpTo(interval.start, interval.end)}; }
     static Keys Of(std::span<const Operation> steps, const HashedKey& first);
@@ -126,33 +126,22 @@ class KeyUses {
   }
 
  private:
-  // Of a ring, which it leaves when it is destroyed.
-  struct Link {
-    Link() = default;
-    explicit Link(Link& ring) : next(&ring), before(ring.before) {
-      before->next = ring.before = this;
-    }
-    Link(const Link&) = delete;
-    Link& operator=(const Link&) = delete;
-    ~Link() {
-      before->next = next;
-      next->before = before;
-    }
+  // Of one range's pending writes, in any order.
+  using List = std::vector<Pending*>;
 
-    Link* next = this;
-    Link* before = this;
-  };
+  struct alignas(kCacheLineSize) Pending {
+    Pending(List& its_list, Sender from, const Keys& keys)
+        : list(&its_list), slots(keys.slots), sender(from), span(keys.span) {}
 
-  struct Pending : Link {
-    Pending(Link& ring, Sender from, const Keys& keys)
-        : Link(ring), sender(from), slots(keys.slots), span(keys.span) {}
-
-    Sender sender;
+    List* list;          // Null once its range has gone.
+    uint32_t place = 0;  // In that.
+    uint32_t index = 0;
+    Slots slots;
     Instant due;
     std::optional<uint64_t> pause_count;  // Names the clock of `due`, if that is this lane's.
-    Slots slots;
-    uint32_t index = 0;
-    KeptKeySpan span;  // Last, as most of it is seldom touched.
+    // A search of the list mostly needs only this cache line.
+    Sender sender;
+    KeptKeySpan span;
   };
 
   using WriteId = std::pair<uint64_t, uint64_t>;  // Its client and number.
@@ -200,6 +189,9 @@ class KeyUses {
 class KeyUses::Range {
  public:
   Range(KeyUses& lane, Past past);
+  Range(const Range&) = delete;
+  Range& operator=(const Range&) = delete;
+  ~Range();
 
   const Past& past() const { return past_; }
 
@@ -244,6 +236,7 @@ class KeyUses::Range {
     Position mark = 0;
     Instant due;
     uint64_t pause_count = 0;
+    KeySlots::Key first_key = 0;  // Only to be prefetched.
     Place place;
   };
 
@@ -264,8 +257,8 @@ class KeyUses::Range {
   Instant serving_since_ = began_;
   Past past_;
   // The pending writes that have slots, and those that have only a span.
-  Link listed_;
-  Link spanning_;
+  List listed_;
+  List spanning_;
   Fifo<Logged> uncommitted_;
   std::optional<Reservation> reservation_;  // No other sender has used its keys since.
   WaitQueue<Held> reads_;

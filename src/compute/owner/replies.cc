@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/base/fetch_ahead.h"
 #include "compute/owner/metrics.h"
 
 namespace weir::owner {
@@ -53,8 +54,11 @@ void Replies::Answer(Call& call, Item item, Code code, std::string_view body) {
   if (is_first && !spares_.empty()) {
     call.unsent = std::move(spares_.back());
     spares_.pop_back();
+    PrefetchStart(call.unsent.data());
   }
+  const size_t size_before = call.unsent.size();
   Encode(call.unsent, wire::Answer{item.index, code, body});
+  call.unsent.PrefetchRoom(call.unsent.size() - size_before);
   if (call.unanswered_count == 0 || call.unsent.size() >= wire::kBatchSizeWanted) {
     Send(item.call);
   } else if (is_first) {

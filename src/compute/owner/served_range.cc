@@ -101,7 +101,8 @@ Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Item to) {
   return [this, to](const auto& result) {
     if (!result.ok()) return lane_.replies.Fail(to, result.code, result.body);
     if (!time_.MayHavePassed(result.reply.deadline)) return lane_.replies.Succeed(to, result.body);
-    const wire::Get request{.key = result.asked.key, .presence_only = result.asked.presence_only};
+    const wire::LookupBatch::Item asked = result.asked();
+    const wire::Get request{.key = asked.key, .presence_only = asked.presence_only};
     if (!log_.range().bounds.Contains(request.key)) return lane_.replies.Fail(to, Code::kRetry);
     time_.ReachAndCommit(result.reply.deadline, ServingAgain(to, request, log_.range().bounds));
   };

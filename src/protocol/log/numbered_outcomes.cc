@@ -1,8 +1,11 @@
 #include "protocol/log/numbered_outcomes.h"
 
 #include <algorithm>
+#include <memory>
 #include <tuple>
 #include <utility>
+
+#include "common/base/fetch_ahead.h"
 
 namespace weir::log {
 
@@ -12,6 +15,7 @@ std::pair<size_t, size_t> NumberedOutcomes::PlaceOf(uint64_t number) const {
       std::partition_point(pieces_.begin(), pieces_.end() - 1, is_below) - pieces_.begin();
   const Piece& piece = pieces_[index];
   const auto first = piece.begin() + static_cast<ptrdiff_t>(index == 0 ? dropped_count_ : 0);
+  Prefetch(std::to_address(first), static_cast<size_t>(piece.end() - first) * sizeof(Entry));
   return {index,
           std::ranges::lower_bound(first, piece.end(), number, {}, &Entry::number) - piece.begin()};
 }
@@ -42,7 +46,7 @@ bool NumberedOutcomes::Add(uint64_t number, std::string_view outcomes) {
   if (!entry.is_long()) std::ranges::copy(outcomes, entry.bytes.begin());
   if (count_ == 0 || pieces_.back().back().number < number) {
     if (pieces_.back().size() == kPieceSizeMax) pieces_.emplace_back().reserve(kPieceSizeMax);
-    pieces_.back().push_back(entry);
+    PrefetchAhead(&pieces_.back().emplace_back(entry));
   } else {
     auto [index, place] = PlaceOf(number);
     if (pieces_[index][place].number == number) return false;

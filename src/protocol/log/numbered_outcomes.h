@@ -41,7 +41,7 @@ class NumberedOutcomes {
   size_t outcomes_size() const { return outcomes_size_; }  // Of all together.
 
  private:
-  static constexpr size_t kPieceSizeMax = 128;
+  static constexpr size_t kPieceSizeMax = 64;
 
   struct Entry {
     bool is_long() const { return size > bytes.size(); }

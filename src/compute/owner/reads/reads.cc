@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/base/fetch_ahead.h"
 
 namespace weir::owner {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t kBatchSize = 512;
 constexpr size_t kReadSize = 256;
 // Of the likely replies to one batch, which is hedged as a whole.
 constexpr size_t kBatchReplySizeMax = 256 * kKiB;
+constexpr size_t kForeseenCount = 6;
+constexpr size_t kSubjectSize = 4 * kCacheLineSize;
 constexpr size_t kSpareCountMax = 64;
 constexpr size_t kSpareSizeMax = 64 * kKiB;
 constexpr Duration kLookPeriod = 5ms;
@@ -52,6 +55,18 @@ struct Undecoded : Call {
   };
 };
 
+template <class Visit>
+bool ReadAnswers(std::string_view bytes, Visit visit) {
+  ReadAhead ahead(bytes);
+  for (Reader reader(bytes); !reader.done();) {
+    wire::Answer answer;
+    if (!reader(answer)) return false;
+    ahead.Leave(reader.rest());
+    visit(answer);
+  }
+  return true;
+}
+
 // The one at the start of the bytes. Returns its size.
 size_t ReadItem(std::string_view bytes, wire::LookupBatch::Item& item) {
   wire::LookupBatch::Item::Context none;
@@ -69,6 +84,13 @@ std::string_view BytesOfItem(const Buffer& items, size_t offset) {
 }  // namespace
 
 template <class Call>
+wire::LookupBatch::Item Reads<Call>::Result::asked() const {
+  wire::LookupBatch::Item asked;
+  ReadItem(item, asked);
+  return asked;
+}
+
+template <class Call>
 Reads<Call>::Reads(Lane& lane)
     : loop_(lane.loop),
       server_(lane.server),
@@ -80,20 +102,26 @@ Reads<Call>::Reads(Lane& lane)
       overdue_(loop_, kOverduePeriod, [this](Id id) { OnLate(id); }) {}
 
 template <class Call>
-void Reads<Call>::Start(Replicator& log, const Call& call, Confirm confirm, Recipient recipient,
-                        uint64_t session) {
+void Reads<Call>::Start(Replicator& log, const Call& call, Confirm confirm, Recipient&& recipient,
+                        uint64_t session, Subject subject) {
   const size_t size = kReadSize + 3 * SizeOfKeys(call);
   if (!memory_.HasRoom(kBatchSize + size))
     return Fail(recipient, Code::kBusy, "too many reads are waiting");
   Batch& batch = BatchFor(log, call, session != 0 ? server_.sheddable() : rpc::Sheddable::kNo);
   Charge(batch, size);
-  batch.reads.push_back(
-      {std::move(recipient), session, static_cast<uint32_t>(batch.items.size()), confirm});
+  PrefetchAhead(
+      &batch.reads.emplace_back(std::move(recipient), session, batch.items.size(), confirm));
+  if (subject.start != nullptr) {
+    batch.subjects.resize(batch.reads.size());
+    batch.subjects.back() = subject;
+    PrefetchAhead(&batch.subjects.back());
+  }
   ++batch.asked_count;
   if constexpr (kLooksUp) {
     wire::LookupBatch::Item::Context none;
     wire::LookupBatch::Item{call.key, call.slack, call.presence_only, call.for_write}.Put(
         batch.items, none);
+    PrefetchAhead(batch.items.data() + batch.items.size());
   }
   if (confirm == Confirm::kYes) batch.round = log.NextRound();
   lateness_.CountRead();
@@ -106,6 +134,8 @@ auto Reads<Call>::AddBatch(Replicator& log, const Call& call, rpc::Sheddable she
   if (!spares_.empty()) {
     static_cast<Contents&>(batch) = std::move(spares_.back());
     spares_.pop_back();
+    PrefetchStart(batch.reads.data());
+    PrefetchStart(batch.items.data());
   }
   batch.log = &log;
   if constexpr (kLooksUp) {
@@ -257,10 +287,17 @@ void Reads<Call>::OnReply(Id id, uint32_t serial, const rpc::Result<wire::Answer
   // An answer may add or end attempts.
   const std::vector<uint32_t> indexes = attempt->indexes;
   const size_t count = indexes.empty() ? batch.reads.size() : indexes.size();
+  PrefetchObjects(std::span(batch.reads));
+  PrefetchObjects(std::span(batch.subjects));
   const bool is_confirmed = batch.log->confirmed(batch.round);
-  const bool is_sound = DecodeEach<wire::Answer>(result.reply.items, [&](wire::Answer answer) {
+  size_t foreseen_count = 0;
+  const bool is_sound = ReadAnswers(result.reply.items, [&](wire::Answer& answer) {
     if (answer.index >= count) return;
     if (!indexes.empty()) answer.index = indexes[answer.index];
+    // Most answers come in order.
+    foreseen_count = std::max<size_t>(foreseen_count, answer.index);
+    for (; foreseen_count <= answer.index + kForeseenCount; ++foreseen_count)
+      Foresee(batch, foreseen_count);
     OnAnswer(id, batch, serial, answer, is_confirmed);
   });
   if (batch.asked_count > 0 && (!result.is_part || !is_sound))
@@ -269,7 +306,19 @@ void Reads<Call>::OnReply(Id id, uint32_t serial, const rpc::Result<wire::Answer
 }
 
 template <class Call>
-void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, wire::Answer answer,
+void Reads<Call>::Foresee(const Batch& batch, size_t index) {
+  if (index < batch.reads.size()) PrefetchAhead(&batch.reads[index]);
+  const auto is_awaited = [&](size_t one) {
+    return one < batch.subjects.size() && batch.subjects[one].start != nullptr &&
+           batch.reads[one].stage == Read::Stage::kAsked;
+  };
+  if (is_awaited(index)) Prefetch(batch.subjects[index].start, kSubjectSize);
+  if (const size_t near = index - kForeseenCount / 2; is_awaited(near))
+    batch.subjects[near].foresee(batch.subjects[near].start);
+}
+
+template <class Call>
+void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Answer& answer,
                            bool is_confirmed) {
   Read& read = batch.reads[answer.index];
   if (read.stage != Read::Stage::kAsked) return;
@@ -301,7 +350,7 @@ auto Reads<Call>::Detach(Batch& batch, uint32_t serial, uint32_t index) -> Id {
   Read& read = batch.reads[index];
   own.items.Append(BytesOfItem(batch.items, read.offset));
   Charge(own, kReadSize + 3 * own.items.size());
-  own.reads.push_back({std::move(read.recipient), read.session, 0, read.confirm});
+  own.reads.emplace_back(std::move(read.recipient), read.session, 0, read.confirm);
   own.asked_count = 1;
   read.stage = Read::Stage::kDone;
   --batch.asked_count;
@@ -353,7 +402,7 @@ template <class Call>
 void Reads<Call>::OnRound(Id id, bool ours) {
   Batch* batch = batches_.Find(id);
   if (batch == nullptr) return;
-  WEIR_CHECK(DecodeEach<wire::Answer>(batch->unconfirmed.view(), [&](const wire::Answer& answer) {
+  WEIR_CHECK(ReadAnswers(batch->unconfirmed.view(), [&](const wire::Answer& answer) {
     Read& read = batch->reads[answer.index];
     WEIR_CHECK(std::exchange(read.stage, Read::Stage::kDone) == Read::Stage::kUnconfirmed);
     ours ? Deliver(*batch, read, answer.body) : Fail(read.recipient, Code::kRetry, {});
@@ -439,7 +488,7 @@ void Reads<Call>::Deliver(const Batch& batch, Read& read, std::string_view body)
   Result result{.body = body};
   if (!Decode(body, result.reply))
     return Fail(read.recipient, Code::kRetry, "a replica sent a malformed reply");
-  if (kLooksUp) ReadItem(batch.items.view().substr(read.offset), result.asked);
+  result.item = batch.items.view().substr(read.offset);
   std::get<Done>(read.recipient)(result);
 }
 
@@ -469,6 +518,7 @@ void Reads<Call>::Settle(Id id) {
   if (spares_.size() < kSpareCountMax && batch.items.capacity() <= kSpareSizeMax &&
       batch.unconfirmed.capacity() <= kSpareSizeMax) {
     batch.reads.clear();
+    batch.subjects.clear();
     batch.items.Clear();
     spares_.push_back(std::move(batch));
   }

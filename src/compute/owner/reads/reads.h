@@ -23,16 +23,25 @@ class Reads {
  public:
   struct Result {
     bool ok() const { return code == rpc::Code::kOk; }
+    // Of a lookup that has succeeded.
+    wire::LookupBatch::Item asked() const;
 
     rpc::Code code = rpc::Code::kOk;
     typename Call::Reply reply;
-    std::string_view body;          // The reply as it came, or a failure's detail.
-    wire::LookupBatch::Item asked;  // Of a lookup that has succeeded.
+    std::string_view body;  // The reply as it came, or a failure's detail.
+    std::string_view item;  // Begins with what was asked.
   };
   // Never runs inside Start(), unless the lane has too many reads already.
   using Done = absl::AnyInvocable<void(const Result&)>;
   // An item gets the replica's bytes, which are not even decoded.
   using Recipient = std::variant<Item, Done>;
+
+  // What a recipient will work on. Its first few lines are fetched ahead of the answer. A little
+  // later `foresee` is called, which may fetch what those lead to.
+  struct Subject {
+    const void* start = nullptr;
+    void (*foresee)(const void* start) = nullptr;
+  };
 
   enum class Confirm : bool { kNo, kYes };
 
@@ -41,8 +50,8 @@ class Reads {
   // With Confirm::kYes, an answer is held back until a round that began after this call has shown
   // that the lane is still the owner. Only `call.point.at` need be set in the point.
   // A read for the call that is being handled names its caller's session, and ends with that.
-  void Start(Replicator& log, const Call& call, Confirm confirm, Recipient recipient,
-             uint64_t session = 0);
+  void Start(Replicator& log, const Call& call, Confirm confirm, Recipient&& recipient,
+             uint64_t session = 0, Subject subject = {});
   // Fails the reads of a range that is about to go.
   void Abort(const Replicator& log);
 
@@ -51,6 +60,12 @@ class Reads {
 
   struct Read {
     enum class Stage : uint8_t { kAsked, kUnconfirmed, kDone };
+
+    Read(Recipient&& to, uint64_t its_session, size_t its_offset, Confirm its_confirm)
+        : recipient(std::move(to)),
+          session(its_session),
+          offset(static_cast<uint32_t>(its_offset)),
+          confirm(its_confirm) {}
 
     Recipient recipient;
     uint64_t session = 0;
@@ -62,6 +77,7 @@ class Reads {
   // A batch's arrays, which the next batch takes over.
   struct Contents {
     std::vector<Read> reads;
+    std::vector<Subject> subjects;  // Of the reads, up to the last that has any.
     Buffer items;
     Buffer unconfirmed;  // Each a wire::Answer that waits for the round.
   };
@@ -108,7 +124,9 @@ class Reads {
   void SendSingle(Id id, Batch& batch, const Call& call, uint32_t index);
 
   void OnReply(Id id, uint32_t serial, const rpc::Result<wire::Answers>& result);
-  void OnAnswer(Id id, Batch& batch, uint32_t serial, wire::Answer answer, bool is_confirmed);
+  static void Foresee(const Batch& batch, size_t index);
+  void OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Answer& answer,
+                bool is_confirmed);
   Id Detach(Batch& batch, uint32_t serial, uint32_t index);
   void OnFailure(Id id, Batch& batch, uint32_t serial, rpc::Code code, std::string_view detail);
   void OnRound(Id id, bool ours);

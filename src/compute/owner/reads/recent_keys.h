@@ -18,7 +18,7 @@ class RecentKeys {
 
   // The write has committed once the commit point reaches `mark`.
   void Add(uint64_t hash, Position mark) {
-    slots_.NoteWrite(hash);
+    slots_.NoteWrite(KeySlots::KeyOf(hash));
     if (records_.empty() || records_.back().mark != mark) {
       records_.Push({.mark = mark});
       watched_count_ -= watched_count_ > 0 ? 1 : 0;
@@ -58,7 +58,7 @@ class RecentKeys {
   };
 
   Position MarkOf(uint64_t hash) const {
-    const Tick tick = slots_.LastWriteOf(hash);
+    const Tick tick = slots_.LastWriteOf(KeySlots::KeyOf(hash));
     if (tick <= forgotten_.tick || records_.empty()) return std::max(all_mark_, forgotten_.mark);
     // A later tick than the last record's is another range's.
     const auto all_but_last = records_.items().first(records_.size() - 1);

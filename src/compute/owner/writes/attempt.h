@@ -27,6 +27,7 @@ struct AttemptFields {
   std::string_view operations;
   std::span<const Operation> steps;
   uint64_t hash = 0;  // Of its first key.
+  size_t size = 0;    // With which it has last applied for admission.
   bool in_doubt = false;
   bool withdrawn = false;
   bool insists = false;

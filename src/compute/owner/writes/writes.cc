@@ -125,17 +125,18 @@ void Writes::AwaitAdmission(const Admission::Applicant& applicant, Attempt& writ
 }
 
 // The size of a write that must be decided is known only afterwards, and it then applies again.
-Admission::Applicant Writes::ApplicantFor(const Attempt& write) {
-  const size_t size = !write.long_write && std::ranges::all_of(write.steps, wire::IsBlind)
-                          ? Replicator::SizeOf(MutationsOf(write), "")
-                          : std::min(CostOf(write), kKiB);
-  return admission_.ApplicantOf(write.party, size, write.puts());
+Admission::Applicant Writes::ApplicantFor(Attempt& write) {
+  write.size = !write.long_write && std::ranges::all_of(write.steps, wire::IsBlind)
+                   ? Replicator::SizeOf(MutationsOf(write), "")
+                   : std::min(CostOf(write), kKiB);
+  return admission_.ApplicantOf(write.party, write.size, write.puts());
 }
 
 std::span<const log::Mutation> Writes::MutationsOf(const Attempt& write) {
   std::vector<log::Mutation>& mutations = shared_.mutations;
   mutations.resize(write.steps.size());
-  for (size_t i = 0; i < mutations.size(); ++i) mutations[i] = MutationOf(write.steps[i], {});
+  for (size_t i = 0; i < mutations.size(); ++i)
+    new (&mutations[i]) log::Mutation(MutationOf(write.steps[i], {}));
   return mutations;
 }
 
@@ -267,6 +268,8 @@ void Writes::Queue(Attempt& write) {
   const auto [named, is_new] = groups_.try_emplace(GroupNameOf(write));
   if (is_new) {
     named->second = shared_.groups.Make(*this, named->first);
+    named->second->first_key = KeySlots::KeyOf(write.hash);
+    named->second->first_place = write.place.get();
     due_groups_.push_back(named->second.get());
     turn_end_.Schedule();
   }
@@ -291,7 +294,8 @@ void Writes::Fail(const Attempt& write, Code code, std::string_view detail) {
 void Writes::LogRefusal(const Attempt& write) {
   if (!HasRoomToWait(write)) return;
   Attempt refusal = write.Stub();
-  const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
+  refusal.size = Replicator::SizeOf({}, wire::kRefusedOutcomes);
+  const Need need{refusal.size, wire::Priority::kErase};
   admission_.Wait({.party = write.party, .need = need, .decided = true},
                   [this, kept = Keep(refusal)](Code code, Refusal why) {
                     EndWait(*kept);
@@ -330,7 +334,7 @@ void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
     lane_.on_large_outcomes(log_.range().id, log_.retries().bytes());
   }
   logged.Add();
-  admission_.OnLogged(write.party, Replicator::SizeOf(mutations, outcomes));
+  admission_.OnLogged(write.party, write.size);
   Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
 }
@@ -377,10 +381,21 @@ bool Writes::HasWaitedTooLong(const Attempt& write) const {
   return lane_.loop.now() - lane_.replies.ArrivalOf(write.to) >= kQueuePatience;
 }
 
+void Writes::Group::Foresee(const void* group) {
+  const Group& batch = *static_cast<const Group*>(group);
+  PrefetchObject(*batch.queue.front());
+  if (batch.first_place != nullptr) Prefetch(batch.first_place, 2 * kCacheLineSize);
+  batch.writes.lane_.key_slots.Prefetch(batch.first_key);
+  batch.writes.groups_.prefetch(batch.name);
+}
+
 // So that the writes that arrive together share a batch. One that ends at once is due again.
 void Writes::BeginDueBatches() {
-  // NOLINTNEXTLINE(modernize-loop-convert): it grows meanwhile.
-  for (size_t i = 0; i < due_groups_.size(); ++i) BeginBatch(*due_groups_[i]);
+  for (size_t i = 0; i < due_groups_.size(); ++i) {
+    if (i + 4 < due_groups_.size()) PrefetchObject(*due_groups_[i + 4]);
+    if (i + 2 < due_groups_.size()) Group::Foresee(due_groups_[i + 2]);
+    BeginBatch(*due_groups_[i]);
+  }
   due_groups_.clear();
 }
 
@@ -468,7 +483,8 @@ void Writes::StartReads(Group& batch) {
                     .presence_only = !entry.needs_bytes(),
                     .slack = SlackOf(hash),
                     .for_write = true},
-                   Reads<wire::Lookup>::Confirm::kNo, on_read);
+                   Reads<wire::Lookup>::Confirm::kNo, on_read, /*session=*/0,
+                   {&batch, Group::Foresee});
   }
   if (--batch.reads_pending == 0) Resume(batch, Stage::kReading);
 }
@@ -610,8 +626,8 @@ Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return Stage::kDeciding;
   }
-  const size_t size = Replicator::SizeOf(effect.mutations, effect.outcomes.view());
-  auto applicant = admission_.ApplicantOf(write.party, size, write.puts());
+  write.size = Replicator::SizeOf(effect.mutations, effect.outcomes.view());
+  auto applicant = admission_.ApplicantOf(write.party, write.size, write.puts());
   applicant.decided = true;
   if (!admission_.Passes(applicant)) {
     admission_.Wait(applicant, lifetime_.Guard([this, &batch](Code code, Refusal why) {
@@ -630,7 +646,7 @@ Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now
     keys_.KeepSums(write.steps, batch.reading);
   }
   CountResults();
-  if (MayLogUnforeseen(write)) CountUnforeseen(size - std::min(size, CostOf(write)));
+  if (MayLogUnforeseen(write)) CountUnforeseen(write.size - std::min(write.size, CostOf(write)));
   return Stage::kDeciding;
 }
 

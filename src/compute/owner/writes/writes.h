@@ -80,6 +80,9 @@ class Writes {
   struct Group {
     Group(Writes& its_writes, uint64_t its_name) : writes(its_writes), name(its_name) {}
 
+    // Fetches what the first write that ever queued here will need, as it is mostly the only one.
+    static void Foresee(const void* group);
+
     void Move(Stage from, Stage to) { WEIR_CHECK(std::exchange(stage, to) == from); }
     LongWrite* long_write() { return queue.front()->long_write.get(); }
     KeptAttempt& undecided() const { return *queue.items()[decided_count]; }
@@ -87,6 +90,8 @@ class Writes {
 
     Writes& writes;
     const uint64_t name;  // A hash. Groups that share one only wait for each other.
+    const void* first_place = nullptr;
+    KeySlots::Key first_key = 0;
     Stage stage = Stage::kDue;
     rpc::Code failure = rpc::Code::kOk;
     Refusal why = Refusal::kUnread;
@@ -106,7 +111,7 @@ class Writes {
   bool AnswerIfLogged(const Attempt& write);
   bool RefuseIfOutOfPlace(const Attempt& write, bool as_refusal = false);
   bool RefuseIfLate(const Attempt& write);
-  Admission::Applicant ApplicantFor(const Attempt& write);
+  Admission::Applicant ApplicantFor(Attempt& write);
   std::span<const log::Mutation> MutationsOf(const Attempt& write);
   bool NeedsClocks(const Attempt& write) const;
   void Admit(Attempt& write);
