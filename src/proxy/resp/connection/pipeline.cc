@@ -142,7 +142,8 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
   } else if (slot.kind == Kind::kPut && slot.request->is_detached) {
     kept_puts_.push_back(number);
   } else {
-    if (slot.kind == Kind::kPut) slot.fresh_value = slot.request->plan.steps.front().value;
+    const std::string_view value = slot.request->plan.steps.front().value;
+    if (slot.kind == Kind::kPut) slot.fresh_value = {value.data(), value.size()};
     Release(slot);
   }
 }
@@ -345,7 +346,8 @@ bool Pipeline::TryToRide(Number number, Number ahead) {
 void Pipeline::KeepFreshValue(Number number) {
   Slot& put = window_.at(number);
   put.request = requests_.Take();
-  put.request->plan.steps.push_back({Operation::Kind::kPut, {}, put.fresh_value});
+  put.request->plan.steps.push_back(
+      {Operation::Kind::kPut, {}, {put.fresh_value.data, put.fresh_value.size}});
   put.request->Describe();
   put.request->Detach();
 }

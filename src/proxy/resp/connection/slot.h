@@ -24,6 +24,12 @@ struct alignas(64) Slot {
   // Where the reply is. The commonest ones need no bytes.
   enum class Reply : uint8_t { kNone, kOk, kZero, kOne, kSmall, kLarge };
 
+  // GCC 12 allows no std::string_view in such a union.
+  struct Bytes {
+    const char* data;
+    size_t size;
+  };
+
   bool is_write() const { return kind >= Request::Kind::kPut; }
   bool is_scan() const {
     return kind == Request::Kind::kScan || kind == Request::Kind::kEraseRange;
@@ -38,7 +44,7 @@ struct alignas(64) Slot {
     // unknown.
     wire::Stamp read_at{};
     // Of a plain SET without its request. It points into the input, and lasts only for that run.
-    std::string_view fresh_value;
+    Bytes fresh_value;
   };
   // Offsets in the window's bytes.
   uint32_t key_at = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <new>
 
 #include "common/base/check.h"
 #include "common/base/hash.h"
@@ -50,24 +51,28 @@ Slot& Window::Push(const Request& request, Numbers& predecessors) {
     }
   }
   tags_.Push() = tag;
-  const bool simple = request.is_simple();
   Slot& slot = slots_.Push();
-  slot = {.key_at = end_offset(),
-          .key_size = static_cast<uint16_t>(simple ? request.least_key.size() : 0),
-          .shape = simple ? request.plan.parts.front().shape : Part::Shape::kOk,
-          .command = request.command,
-          .kind = tag == kNoKeys ? Request::Kind::kGet : request.kind,
-          .protocol = request.protocol,
-          .planned = tag != kNoKeys,
-          .simple = simple,
-          .watches = request.plan.watches && !request.plan.is_exec,
-          .follows = !predecessors.empty()};
-  if (simple) bytes_.Append(request.least_key);
+  // Pop() has left nothing to destroy here, and reading the place would miss the cache.
+  new (&slot) Slot();
+  slot.key_at = end_offset();
+  slot.command = request.command;
+  slot.protocol = request.protocol;
+  if (request.plan.empty()) return slot;
+  slot.kind = request.kind;
+  slot.planned = true;
+  slot.watches = request.plan.watches && !request.plan.is_exec;
+  slot.follows = !predecessors.empty();
+  slot.simple = request.is_simple();
+  if (!slot.simple) return slot;
+  slot.shape = request.plan.parts.front().shape;
+  slot.key_size = request.least_key.size();
+  bytes_.Append(request.least_key);
   return slot;
 }
 
 void Window::Pop() {
   const Number number = front_number();
+  at(number).request.reset();
   keys_.Remove(number);
   if (!spans_.empty() && spans_.front().number == number) spans_.erase(spans_.begin());
   slots_.Pop();

@@ -37,7 +37,7 @@ class Window {
   Slot& Push(const Request& request, Numbers& predecessors);
   // Before some are popped. Memory is given back once the peaks have been low for a while.
   void NotePeak();
-  // Requires that its reply has been taken, and its request.
+  // Requires that its reply has been taken.
   void Pop();
 
   // Requires that it has not been popped. The reference lasts until the next Push().
