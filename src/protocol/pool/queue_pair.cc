@@ -11,8 +11,9 @@
 namespace weir::pool {
 namespace {
 
-// A batch is cut here, so that the node can start on it while the rest of the turn's verbs travel.
-constexpr size_t kBatchBytesGoal = 256 * kKiB;
+// A batch is cut here, so that the node can start on it while the rest of the turn's verbs travel,
+// and so that the buffers in which both ends put it together stay in the cache.
+constexpr size_t kBatchBytesGoal = 48 * kKiB;
 // A node that leaves this many verbs unanswered is taken for broken.
 constexpr size_t kIncompleteVerbsMax = size_t{1} << 20;
 constexpr size_t kForeseenCount = 8;
