@@ -334,6 +334,22 @@ absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged, std::span<co
   return succeeded;
 }
 
+bool Etcd::SwapValue(const std::string& key, const std::string& from, const std::string& to) {
+  json request = {{"compare", json::array()}, {"success", json::array()}};
+  request["compare"].push_back({{"key", ToBase64(key)},
+                                {"target", "VALUE"},
+                                {"result", "EQUAL"},
+                                {"value", ToBase64(from)}});
+  request["success"].push_back(
+      {{"request_put", {{"key", ToBase64(key)}, {"value", ToBase64(to)}}}});
+  bool succeeded = false;
+  const auto read = [&](const json& reply) { succeeded = reply.value("succeeded", false); };
+  if (Exchange(*clients_[current_], PostRequest("/v3/kv/txn", request), kAnswerTimeout, read)) {
+    current_ = (current_ + 1) % clients_.size();
+  }
+  return succeeded;
+}
+
 absl::StatusOr<int64_t> Etcd::GrantLease(std::chrono::seconds ttl) {
   int64_t lease = 0;
   WEIR_TRY(Post("/v3/lease/grant", {{"TTL", std::to_string(ttl.count())}},

@@ -80,6 +80,10 @@ class Etcd {
   // `prefix` was written after its revision.
   absl::StatusOr<bool> Commit(std::span<const Entry> unchanged, std::span<const Entry> changes,
                               const Entry* prefix = nullptr);
+  // Replaces the key's value if that is still `from`, in one round trip. Unlike other calls it does
+  // not first ask the member for its cluster, so `from` must name that. It asks only one member,
+  // and false may also mean that the answer was lost.
+  bool SwapValue(const std::string& key, const std::string& from, const std::string& to);
 
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds ttl);
   absl::StatusOr<Renewal> RenewLease(int64_t lease, Duration timeout = kAnswerTimeout);

@@ -166,7 +166,7 @@ void EtcdRecorder::ServeWaiters() {
   lock.unlock();
   ++asked_count_;
   asked_marks.Add();
-  const bool left = !stops && WriteMark(/*token=*/0).ok();
+  const bool left = !stops && WriteMark(/*token=*/0, Haste::kWritesWait).ok();
   for (OnMarked& waiter : waiters) waiter(left);
 }
 
@@ -225,7 +225,7 @@ absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   if (std::exchange(end_at_save_, durable_end) != durable_end) save_due_ = true;
   if (save_due_) SaveRun().IgnoreError();
   WEIR_TRY(FitRaftLead(/*revision=*/0).status());
-  WEIR_TRY(WriteMark(token));
+  WEIR_TRY(WriteMark(token, Haste::kNone));
   std::unique_lock lock(etcd_mutex_);
   const Testimony confirmed = confirmed_;
   lock.unlock();
@@ -233,15 +233,14 @@ absl::Status EtcdRecorder::LeaveMark(uint64_t token) {
   return absl::OkStatus();
 }
 
-absl::Status EtcdRecorder::WriteMark(uint64_t token) {
+absl::Status EtcdRecorder::WriteMark(uint64_t token, Haste haste) {
   const std::lock_guard lock(etcd_mutex_);
-  absl::Status status = SwapMark(token);
+  absl::Status status = SwapMark(token, haste);
   marked_at_ = status.ok() ? Now() : Instant::min();
   return status;
 }
 
-// It reads first, as etcd may have been wiped or restored since the last write.
-absl::Status EtcdRecorder::SwapMark(uint64_t token) {
+absl::Status EtcdRecorder::SwapMark(uint64_t token, Haste haste) {
   const uint64_t durable_end = journal_durable_end_();
   if (std::exchange(mark_.durable_end, durable_end) != durable_end) end_moved_ = true;
   std::vector<RangeId> held;
@@ -250,6 +249,23 @@ absl::Status EtcdRecorder::SwapMark(uint64_t token) {
   if ((end_moved_ || asked_count_ > 0) && !held.empty() && run_saved_) mark_.run = run_;
   mark_.token = token;
   for (const RangeId range : held) mark_.Outdate(range);
+  // The last value names the cluster and this process. So if etcd has it, it has not gone back.
+  const std::string last = std::exchange(confirmed_value_, "");
+  std::string value = mark_.ToJson();
+  if (haste == Haste::kNone || last.empty() || !etcd_.SwapValue(key_, last, value)) {
+    WEIR_TRY(ReadAndReplace());
+  }
+  confirmed_value_ = std::move(value);
+  confirmed_.marked_end = marked_end_ = durable_end;
+  const std::lock_guard lock(outdated_mutex_);
+  // The latest former folders have the fewest.
+  outdated_ = mark_.formers.empty() ? std::nullopt : std::optional(mark_.formers.front().outdated);
+  run_marked_ = mark_.run == run_;
+  return absl::OkStatus();
+}
+
+// It reads first, as etcd may have been wiped or restored since the last write.
+absl::Status EtcdRecorder::ReadAndReplace() {
   const absl::StatusOr<control::Etcd::Listing> listing = etcd_.Read(key_);
   WEIR_TRY(listing.status());
   const control::Etcd::Entry entry = EntryIn(*listing, key_);
@@ -265,11 +281,6 @@ absl::Status EtcdRecorder::SwapMark(uint64_t token) {
     if (!*swapped) return absl::AbortedError(key_ + " in etcd has changed meanwhile");
   }
   confirmed_.revision = listing->revision;
-  confirmed_.marked_end = marked_end_ = durable_end;
-  const std::lock_guard lock(outdated_mutex_);
-  // The latest former folders have the fewest.
-  outdated_ = mark_.formers.empty() ? std::nullopt : std::optional(mark_.formers.front().outdated);
-  run_marked_ = mark_.run == run_;
   return absl::OkStatus();
 }
 

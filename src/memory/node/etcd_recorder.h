@@ -24,7 +24,8 @@ namespace weir::node {
 // start, the mark also holds the stop's token. The recorder also looks up the addresses that
 // repairs ask for.
 //
-// It also leaves a mark whenever an owner asks, for a write that no third copy holds.
+// It also leaves a mark whenever an owner asks, for a write that no third copy or witness knows of.
+// That takes one call while etcd still has the last mark.
 //
 // Offsets do not compare between two copies of a disk that have both been run on. So each run has
 // a higher number than the last, and saves it in its folders. The mark names the run that gave it
@@ -104,8 +105,10 @@ class EtcdRecorder {
   void MarkSoon(OnMarked done);
   void ServeWaiters();
   void FitSpacing();
-  absl::Status WriteMark(uint64_t token);
-  absl::Status SwapMark(uint64_t token);
+  enum class Haste : bool { kNone, kWritesWait };
+  absl::Status WriteMark(uint64_t token, Haste haste);
+  absl::Status SwapMark(uint64_t token, Haste haste);
+  absl::Status ReadAndReplace();
   absl::Status NoticeSetback(int64_t revision, const control::Etcd::Entry& mark);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const control::JournalMark& mark);
   void ReadAddresses();
@@ -132,6 +135,7 @@ class EtcdRecorder {
   control::JournalMark mark_;
   // What etcd has taken.
   Testimony confirmed_;
+  std::string confirmed_value_;  // Empty after a failure. Under the same lock.
   std::atomic<uint64_t> marked_end_ = 0;
   std::atomic<bool> run_marked_ = false;
   std::mutex outdated_mutex_;

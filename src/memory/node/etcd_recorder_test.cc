@@ -24,6 +24,7 @@ class Proxy {
   explicit Proxy(std::string etcd_url) : etcd_url_(std::move(etcd_url)) {
     server_.Post(".*", [this](const httplib::Request& request, httplib::Response& response) {
       const std::lock_guard lock(mutex_);
+      ++call_count_;
       const Writes fate = request.path == kWritePath ? writes_ : Writes::kPass;
       response.status = 503;
       if (fate == Writes::kAreHeld) return held_.push_back(request.body);
@@ -49,6 +50,7 @@ class Proxy {
     const std::lock_guard lock(mutex_);
     writes_ = writes;
   }
+  size_t call_count() const { return call_count_; }
   // Returns how many there were.
   size_t DeliverHeld() {
     const std::lock_guard lock(mutex_);
@@ -71,6 +73,7 @@ class Proxy {
   std::mutex mutex_;
   Writes writes_ = Writes::kPass;
   std::vector<std::string> held_;
+  std::atomic<size_t> call_count_ = 0;
 };
 
 std::vector<RangeId> NoRanges() { return {}; }
@@ -165,6 +168,23 @@ TEST_F(EtcdRecorderTest, AMarkIsConfirmedOnlyOnceEtcdHasIt) {
   EXPECT_TRUE(Await(check));
   EXPECT_TRUE(Await(&EtcdRecorder::MarkJournal));
   EXPECT_EQ(past().durable_end, 100);
+}
+
+// The regular marks come between now and then.
+TEST_F(EtcdRecorderTest, AMarkThatWritesWaitForIsOneCallUntilEtcdHasAnother) {
+  Start();
+  const auto end = std::make_shared<std::atomic<uint64_t>>();
+  recorder_->Start([end] { return end->load(); }, [] { return std::vector<RangeId>{7}; });
+  EXPECT_TRUE(control::Eventually([&] {
+    ++*end;
+    const size_t before = proxy_.call_count();
+    return Await(&EtcdRecorder::MarkJournal) && proxy_.call_count() == before + 1;
+  }));
+  EtcdRecorder later(etcd_.endpoints(), "cluster", "memory-0", 9);
+  EXPECT_EQ(later.ReadMark(1, 0).value().durable_end, *end);
+  ASSERT_TRUE(later.TakeToken(SaveNowhere).ok());
+  ++*end;
+  EXPECT_FALSE(Await(&EtcdRecorder::MarkJournal));
 }
 
 TEST_F(EtcdRecorderTest, ARunsMarkCoversOnlyTheRangesThatItOutdatesOnFormerFolders) {
