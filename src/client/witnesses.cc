@@ -17,6 +17,8 @@ constexpr Duration kSilenceMax = 1s;
 // A witness that steps in can rule out a pause only if its clock was read before.
 constexpr Duration kSpareReadingPeriod = 5s;
 constexpr Duration kRosterPeriod = 1s;
+// After so long, ranges are not missed just because their nodes have stalled.
+constexpr Duration kMissPatience = 500ms;
 
 Gauge known_nodes("weir_proxy_known_nodes", "Compute nodes that this proxy has heard of.");
 
@@ -42,9 +44,18 @@ Witnesses::Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNo
 void Witnesses::Ask(Urgency urgency, const OnAnswer& on_answer) {
   const bool overdue = urgency == Urgency::kOverdue;
   const size_t count = overdue ? kOverdueCount : kUsualCount;
-  const bool asks_spares = overdue || loop_.now() >= next_spare_reading_;
-  if (asks_spares && !nodes_.empty()) next_spare_reading_ = loop_.now() + kSpareReadingPeriod;
-  AskFirst(nodes_, asks_spares ? kOverdueCount : count, urgency, on_answer);
+  const bool reads_spares = !nodes_.empty() && loop_.now() >= next_spare_reading_;
+  if (reads_spares) next_spare_reading_ = loop_.now() + kSpareReadingPeriod;
+  const size_t first_count = reads_spares ? kOverdueCount : count;
+  AskFirst(nodes_, first_count, urgency, on_answer);
+  const bool seeks = misses_since_ && loop_.now() >= *misses_since_ + kMissPatience &&
+                     urgency != Urgency::kHastened && nodes_.size() > first_count;
+  const size_t sought = seeks ? turn_++ % (nodes_.size() - first_count) : SIZE_MAX;
+  size_t index = 0;
+  for (Witness& witness : nodes_ | std::views::drop(first_count)) {
+    if (index++ == sought || (reads_spares && witness.is_preferred))
+      Ask(witness, urgency, on_answer);
+  }
   AskFirst(seeds_, overdue || nodes_.size() < kUsualCount ? count : 0, urgency, on_answer);
 }
 
@@ -53,9 +64,7 @@ void Witnesses::AskFirst(std::list<Witness>& witnesses, size_t count, Urgency ur
   auto next = witnesses.begin();
   for (size_t left = std::min(count, witnesses.size()); left > 0; --left) {
     const auto witness = next++;
-    if (witness->failed || SilenceOf(*witness) >= kLateAfter) {
-      witnesses.splice(witnesses.end(), witnesses, witness);
-    }
+    if (IsLate(*witness)) witnesses.splice(witnesses.end(), witnesses, witness);
   }
   for (Witness& witness : witnesses | std::views::take(count)) Ask(witness, urgency, on_answer);
 }
@@ -69,7 +78,7 @@ void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer
     const wire::Vouch::Reply& reply = result.reply;
     const bool in_touch = result.ok() && reply.in_touch && IsSound(reply);
     witness.silent_since = loop_.now();
-    witness.failed = !in_touch || !reply.unreached.empty();
+    witness.failed = !in_touch;
     if (!in_touch) {
       const std::string cause = result.ok()
                                     ? witness.address() + " is out of touch with the memory nodes"
@@ -83,15 +92,39 @@ void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer
                                  lease::Distance(reply.asked, reply.answered)};
     // As if the question had taken no time on its way, which errs early.
     const Instant at = asked + lease::Distance(reply.asked, reply.contact);
+    lease::Contact contact{std::min(at, reading.answered), reply.unreached, reply.stranded,
+                           reply.is_narrow.value};
+    if (const auto& informed = reply.informed.value) {
+      contact.informed_at =
+          asked - std::clamp<Duration>(lease::Distance(*informed, reply.asked), 0ns, 24h * 365);
+    }
+    const bool is_whole = reply.unreached.empty();
+    witness.whole_at = is_whole ? loop_.now() : Instant::min();
+    const bool was_sought = misses_since_.has_value() && is_whole;
+    misses_since_ = is_whole ? std::nullopt : std::optional(misses_since_.value_or(loop_.now()));
+    if (was_sought) Sort();
     // Each lane has a clock of its own.
     on_answer(fmt::format("{}/{}", witness.address(), witness.caller.endpoint().lane), reading,
-              {std::min(at, reading.answered), reply.unreached, reply.stranded});
+              contact);
     AskForRoster(witness);
   });
 }
 
 Duration Witnesses::SilenceOf(const Witness& witness) const {
   return witness.caller.waiting() > 0 ? loop_.now() - witness.silent_since : 0ns;
+}
+
+bool Witnesses::IsLate(const Witness& witness) const {
+  return witness.failed || SilenceOf(witness) >= kLateAfter;
+}
+
+// Those that have answered lately come first, as only they can rule out a pause.
+void Witnesses::Sort() {
+  const auto rank = [this](const Witness& witness) {
+    const bool is_whole = witness.whole_at > loop_.now() - 2 * kSpareReadingPeriod;
+    return std::tuple(IsLate(witness), !is_whole, !witness.is_preferred);
+  };
+  nodes_.sort([&](const Witness& one, const Witness& other) { return rank(one) < rank(other); });
 }
 
 void Witnesses::AskForRoster(Witness& witness) {
@@ -105,10 +138,16 @@ void Witnesses::AskForRoster(Witness& witness) {
 void Witnesses::TakeRoster(const std::vector<RunningNode>& nodes) {
   for (const RunningNode& node : nodes) {
     if (std::ranges::count(nodes_, node.address, &Witness::address) > 0) continue;
-    // At a random place, so that many processes spread their questions over all nodes.
+    // At a random place, so that many processes spread their questions.
     const auto place = static_cast<ptrdiff_t>(loop_.Random() % (nodes_.size() + 1));
     nodes_.emplace(std::next(nodes_.begin(), place), loop_, node.address);
   }
+  const auto preferred = nodes | std::views::take(kOverdueCount);
+  for (Witness& witness : nodes_) {
+    witness.is_preferred =
+        std::ranges::count(preferred, witness.address(), &RunningNode::address) > 0;
+  }
+  Sort();
   on_roster_(nodes);
   // One that still answers may only have lost etcd.
   nodes_.remove_if([&](const Witness& witness) {

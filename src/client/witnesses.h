@@ -14,8 +14,11 @@ namespace weir::client {
 // lease::LeasePeriods. It needs only calls that the clients' password allows.
 //
 // One answer is enough, and each question goes to two nodes, so one that stalls delays nothing. A
-// node that is late, or misses some ranges, gives its place to the next. An answer passes on the
-// node's own contact with its age, so the two leases do not add up.
+// node that is late gives its place to the next, and one that misses some ranges to any that misses
+// none. An answer passes on the node's own contact with its age, so the two leases do not add up.
+//
+// A node that is asked must call the roll of all memory nodes. So all processes prefer the first
+// few of the roster, each in an order of its own.
 class Witnesses {
  public:
   using Urgency = lease::LeasePeriods::Urgency;
@@ -40,12 +43,16 @@ class Witnesses {
     rpc::Caller caller;
     Instant silent_since;  // If it owes an answer.
     bool failed = false;
+    bool is_preferred = false;
+    Instant whole_at = Instant::min();  // Of its last answer, if that missed no range.
   };
 
   void AskFirst(std::list<Witness>& witnesses, size_t count, Urgency urgency,
                 const OnAnswer& on_answer);
   void Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer);
   Duration SilenceOf(const Witness& witness) const;
+  bool IsLate(const Witness& witness) const;
+  void Sort();
   void AskForRoster(Witness& witness);
   void TakeRoster(const std::vector<RunningNode>& nodes);
 
@@ -56,6 +63,8 @@ class Witnesses {
   std::list<Witness> seeds_;
   Instant next_roster_;
   Instant next_spare_reading_;
+  std::optional<Instant> misses_since_;  // No answer has covered all ranges since then.
+  size_t turn_ = 0;
   Gauge::Part known_count_;
   absl::Status obstacle_ = absl::UnavailableError("no node answered");
 };

@@ -24,8 +24,9 @@ struct WitnessesTest : testing::Test {
       asked.insert(node);
       const uint64_t now = clock.Read();
       const uint64_t contact = clock.At(std::min(loop.now(), last_contact));
-      server.Reply(to,
-                   wire::Vouch::Reply{!cut_off.contains(node), now, contact, now, unreached[node]});
+      server.Reply(
+          to, wire::Vouch::Reply{
+                  !cut_off.contains(node), now, contact, now, unreached[node], false, {is_narrow}});
     });
     server.Handle<wire::Roster>([this, &server](rpc::ReplyTo to, const auto& /*request*/) {
       server.Reply(to, wire::Roster::Reply{roster});
@@ -51,6 +52,7 @@ struct WitnessesTest : testing::Test {
   std::vector<RunningNode> roster;
   std::set<std::string> asked;
   std::set<std::string> cut_off;
+  bool is_narrow = false;
   Instant last_contact = Instant::max();
   std::map<std::string, std::vector<std::string>> unreached;
   Witnesses witnesses{loop, {"a"}, [](const auto& /*nodes*/) {}};
@@ -107,11 +109,36 @@ TEST_F(WitnessesTest, NodesThatMissSomeRangesGiveWayToOneThatMissesNone) {
   for (const RunningNode& node : roster) unreached[node.address] = {"m1", "m2"};
   loop.RunFor(200ms);
   EXPECT_EQ(lease.current(), 2);
-  EXPECT_THAT(lease.unreached(), testing::ElementsAre("m1", "m2"));
+  EXPECT_THAT(lease.ExceptionsOf(2).unreached, testing::ElementsAre("m1", "m2"));
   unreached.erase("q");
   loop.RunFor(2s);
   EXPECT_EQ(lease.current(), 3);
-  EXPECT_THAT(lease.unreached(), testing::IsEmpty());
+  EXPECT_THAT(lease.ExceptionsOf(3).unreached, testing::IsEmpty());
+}
+
+TEST_F(WitnessesTest, TwoStalledMemoryNodesCostNoWitnessAndNoBreak) {
+  is_narrow = true;
+  for (const Duration length : {30ms, 300ms, 3000ms}) {
+    for (const RunningNode& node : roster) unreached[node.address] = {"m1", "m2"};
+    loop.RunFor(length);
+    unreached.clear();
+    loop.RunFor(1s);
+  }
+  EXPECT_EQ(lease.current(), 3);
+  EXPECT_TRUE(lease.Lasts(1));
+}
+
+TEST_F(WitnessesTest, TheFirstOfTheRosterArePreferredAgainOnceTheyAnswer) {
+  const auto is_among_first = testing::Each(testing::AnyOf("a", "b", "c", "d"));
+  EXPECT_THAT(InUse(), is_among_first);
+  loop.stalled = {"a", "b", "c"};
+  loop.RunFor(7s);
+  loop.stalled.clear();
+  loop.RunFor(7s);
+  asked.clear();
+  loop.RunFor(7s);
+  EXPECT_THAT(asked, is_among_first);
+  EXPECT_EQ(lease.current(), 1);
 }
 
 }  // namespace

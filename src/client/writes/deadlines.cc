@@ -23,12 +23,9 @@ Deadlines::Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, Task on
 
 lease::LeasePeriods::Standing Deadlines::ReadStanding() {
   const lease::LeasePeriods::Standing standing = lease_periods_.standing();
-  if (standing.lease_period == lease_period_ || standing.lease_period == lease::kNoLeasePeriod)
+  if (standing.lease_period == lease::kNoLeasePeriod || lease_periods_.Lasts(lease_period_))
     return standing;
-  std::vector<std::string> unreached = lease_periods_.unreached();
-  if (standing.lease_period != lease_periods_.current()) return {};
   lease_period_ = standing.lease_period;
-  unreached_ = std::move(unreached);
   // If this clock has stood still, older readings would make new writes seem long overdue.
   for (auto& [link, lane] : lanes_) lane.read_at = lane.next_reading = Instant::min();
   return standing;
@@ -50,16 +47,32 @@ Deadlines::Verdict Deadlines::For(Link& link, lease::Birth birth, Deadline& dead
     lane.stale_after = Instant::max();
   }
   const lease::Reading* reading = lane.clock.InUse(standing.confirmed);
-  // Until the lane's version is known, a call would leave out that the write is overdue.
-  if (reading == nullptr || (due < now && !link.caller().connected())) return Await(link, lane);
-  if (due < now && link.caller().wire_version() < kOverdueWireVersion) {
-    if (birth.lease_period != standing.lease_period) return Verdict::kRefuse;
-    due = *expiry;
+  // Until the lane's version is known, a call would leave out that the write is overdue, or
+  // since when it misses some ranges.
+  const bool is_current = birth.lease_period == standing.lease_period;
+  const bool is_plain = due >= now && is_current && !standing.has_exceptions;
+  if (reading == nullptr || (!is_plain && !link.caller().connected())) return Await(link, lane);
+  if (!is_plain && link.caller().wire_version() < kOverdueWireVersion) {
+    if (!is_current && (due < now || lease_periods_.Lasts(birth.lease_period)))
+      return Verdict::kRefuse;
+    if (due < now) due = *expiry;
   }
+  lane.in_use = *reading;
   deadline.time = reading->LeastAt(std::max(due, now));
   if (due < now) deadline.overdue_us = (now - due + (now - due) / 1000) / 1us + 1;
   if (now >= lane.next_reading) Read(link, lane, Need::kAhead);
   return Verdict::kSend;
+}
+
+void Deadlines::AddSilence(Link& link, wire::WriteBatch& batch) {
+  const lease::LeasePeriods::Standing standing = lease_periods_.standing();
+  if (batch.lease_period == standing.lease_period && !standing.has_exceptions) return;
+  lease::LeasePeriods::Exceptions exceptions = lease_periods_.ExceptionsOf(batch.lease_period);
+  if (exceptions.unreached.empty()) return;
+  const lease::Reading& reading = lanes_[&link].in_use;
+  batch.unreached = std::move(exceptions.unreached);
+  batch.silence = {reading.LeastAt(exceptions.expiry - lease_periods_.length()),
+                   reading.LeastAt(exceptions.expiry)};
 }
 
 Deadlines::Verdict Deadlines::Await(Link& link, Lane& lane) {

@@ -10,6 +10,7 @@
 #include "client/writes/lane_clock.h"
 #include "common/base/lifetime.h"
 #include "protocol/lease/lease_periods.h"
+#include "protocol/wire/batches.h"
 
 namespace weir::client {
 
@@ -32,10 +33,8 @@ class Deadlines {
 
   // For an attempt that is sent at once. The deadline is empty unless the verdict is kSend.
   Verdict For(Link& link, lease::Birth birth, Deadline& deadline);
-  // The exceptions of that lease period, if For() has just found it current.
-  std::vector<std::string> UnreachedIn(lease::LeasePeriod lease_period) const {
-    return lease_period == lease_period_ ? unreached_ : std::vector<std::string>();
-  }
+  // Names the exceptions of its lease period. Only after For() has dated all its writes.
+  void AddSilence(Link& link, wire::WriteBatch& batch);
 
   // Keeps a reading ready for a lane that may get writes soon.
   void Anticipate(Link& link);
@@ -45,6 +44,7 @@ class Deadlines {
  private:
   struct Lane {
     LaneClock clock;
+    lease::Reading in_use;  // For the last deadline.
     Instant read_at;
     Instant next_reading;
     // A write that is born later awaits a new reading, as the last was very slow.
@@ -64,9 +64,7 @@ class Deadlines {
   io::Loop& loop_;
   lease::LeasePeriods& lease_periods_;
   Task on_reading_;
-  // The latest that was found current, and its exceptions.
-  lease::LeasePeriod lease_period_ = lease::kNoLeasePeriod;
-  std::vector<std::string> unreached_;
+  lease::LeasePeriod lease_period_ = lease::kNoLeasePeriod;  // The readings are from it on.
   absl::flat_hash_map<Link*, Lane> lanes_;
   Lifetime lifetime_;
 };

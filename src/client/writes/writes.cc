@@ -44,7 +44,8 @@ wire::Write AsSingleCall(wire::WriteBatch batch, const wire::WriteBatch::Item& i
           .withdrawn = item.withdrawn,
           .unreached = std::move(batch.unreached),
           .overdue_us = {item.overdue_us},
-          .insists = {item.insists}};
+          .insists = {item.insists},
+          .silence = {batch.silence}};
 }
 
 }  // namespace
@@ -167,7 +168,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     if (progress_ == nullptr) return false;
     const lease::LeasePeriods& lease_periods = writes_.origin_->lease_periods;
     birth_.at = progress_->Renewed(birth_.at);
-    return birth_.lease_period == lease_periods.current() &&
+    return lease_periods.Lasts(birth_.lease_period) &&
            writes_.loop_.now() < birth_.at + lease_periods.length();
   }
 
@@ -265,7 +266,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
 
   wire::WriteBatch Header() const {
     wire::WriteBatch batch{.client = writes_.client_, .lease_period = birth_.lease_period};
-    if (has_birth()) batch.unreached = writes_.deadlines_->UnreachedIn(birth_.lease_period);
+    if (has_birth()) writes_.deadlines_->AddSilence(*in_flight_to(), batch);
     return batch;
   }
 

@@ -10,6 +10,7 @@
 #include "common/io/security/refused_file.h"
 #include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
+#include "compute/owner/missed_copies.h"
 #include "compute/owner/reads/lane_holds.h"
 #include "compute/owner/short_lists.h"
 #include "compute/owner/standby/choice.h"
@@ -21,7 +22,6 @@
 #include "compute/owner/writes/number_limit.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
-#include "protocol/topology/votes.h"
 #include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
 
@@ -45,14 +45,6 @@ struct Target {
                        : key > bounds.start && (bounds.end.empty() || key <= bounds.end);
   }
 };
-
-// Whether the write's lease period covers a range with these replicas.
-bool Covers(const wire::Write& write, std::span<const std::string> replicas) {
-  return write.unreached.empty() ||
-         Votes::Presumed(replicas).QuorumPasses([&](const std::string& node) {
-           return std::ranges::count(write.unreached, node) == 0;
-         });
-}
 
 // An item on its way to its range.
 struct ItemRequester : Item {
@@ -421,17 +413,16 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (range == nullptr) return;
     // One that is starting was found by the bounds of its claim.
     write.is_in_bounds = unsettled_.empty();
-    if (!Covers(request, range->log().range().replicas)) {
-      if (!request.in_doubt) {
-        return lane_.replies.Fail(to, Code::kBusy,
-                                  "the node is out of touch with most of the key's copies");
-      }
-      write.withdrawn = true;
-    }
     if (write.withdrawn) return range->Serve(write);
     KeyUses::Range& uses = range->uses();
     const Sender sender = KeyUses::SenderOf(request);
-    if (sender != kNobody && write.writes()) write.place = uses.Enter(request, keys);
+    if (sender != kNobody && write.writes()) {
+      const std::optional<wire::Write> old =
+          request.unreached.empty() ? std::nullopt : DatedBySilence(request, range->log(), lane_);
+      write.place = uses.Enter(old ? *old : request, keys);
+      if (old && uses.Judge(write.place) == KeyUses::Range::Verdict::kOvertaken)
+        return RefuseOld(to, request, *range, write);
+    }
     // One that will be refused is no use of its keys. Late writes would else refuse each other.
     const bool is_new = !uses.HasNotedWrite(to.noted) &&
                         uses.Judge(write.place) == KeyUses::Range::Verdict::kMayBeLogged;
@@ -443,6 +434,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (!meets && !lane_.key_uses.FollowsHeldWrite(request)) return range->Serve(write);
     lane_.key_uses.HoldWrite(write.long_write ? KeepLong(to, write.long_write) : Keep(to, request),
                              range->log().range().id, request, std::move(write.place), meets);
+  }
+
+  // For good, as no later birth would help it.
+  void RefuseOld(Item to, const wire::Write& request, ServedRange& range, Attempt& write) {
+    write.place = nullptr;
+    write.withdrawn = true;
+    if (request.in_doubt) return range.Serve(write);
+    lane_.replies.Fail(to, Code::kBusy, "the node was out of touch with most of the key's copies");
   }
 
   void Handle(Requester to, const wire::Extend& /*request*/) {

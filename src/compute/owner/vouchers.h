@@ -40,12 +40,17 @@ class Vouchers {
   wire::Vouch::Reply ReplyFor(Instant asked, const std::optional<lease::Contact>& contact) const {
     if (!contact) return {};
     const lease::Clock clock = lane_.key_uses.clock();
+    std::optional<Fixed64> informed;
+    if (!contact->unreached.empty() && contact->informed_at > Instant::min())
+      informed = clock.At(contact->informed_at);
     return {.in_touch = true,
             .asked = clock.At(asked),
             .contact = clock.At(contact->at),
             .answered = clock.Read(),
             .unreached = contact->unreached,
-            .stranded = contact->stranded};
+            .stranded = contact->stranded,
+            .is_narrow = {contact->is_narrow},
+            .informed = {informed}};
   }
 
   Lane& lane_;

@@ -11,9 +11,14 @@ namespace weir::lease {
 // can have hidden another writer from it. The exceptions are the ranges that have no quorum without
 // the `unreached` memory nodes.
 struct Contact {
-  Instant at;                          // Or a little later.
-  std::vector<std::string> unreached;  // Sorted.
-  bool stranded = false;               // Every range is an exception.
+  Instant at;  // Or a little later.
+  // Sorted. Empty unless some range is known to be an exception.
+  std::vector<std::string> unreached;
+  bool stranded = false;  // Every range is an exception.
+  // Just two nodes cause all the exceptions. They have more likely stalled than been cut off.
+  bool is_narrow = false;
+  // It knew of every memory node that had joined by then.
+  Instant informed_at = Instant::min();
 };
 
 }  // namespace weir::lease

@@ -13,10 +13,12 @@ class FailureDetector {
  public:
   FailureDetector(Instant now, Duration timeout) : timeout_(timeout), counted_to_(now) {}
 
-  void Hear(Instant now, wire::Pace pace) {
+  // The next beat may take longer by `delay` than its pace says.
+  void Hear(Instant now, wire::Pace pace, Duration delay = {}) {
     Count(now);
     silence_ = 0ns;
     pace_ = pace;
+    delay_ = delay;
     hurried_ = false;
   }
 
@@ -45,10 +47,11 @@ class FailureDetector {
 
  private:
   bool brisk() const { return pace_ == wire::Pace::kBrisk; }
-  Duration beat_period() const { return wire::BeatPeriod(pace_, timeout_); }
+  Duration beat_period() const { return wire::BeatPeriod(pace_, timeout_) + delay_; }
 
   Duration timeout_;
   wire::Pace pace_ = wire::Pace::kSlow;
+  Duration delay_{};
   bool hurried_ = false;
   Duration silence_{};
   Instant counted_to_;

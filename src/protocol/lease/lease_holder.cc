@@ -18,7 +18,12 @@ constexpr Duration kDoubtSpacing = 100ms;
 // News waits so many steps of a fail-over before it goes to nodes that should not need it.
 constexpr int kPostponedSteps = 4;
 // After a partition, TCP alone would take about as long again to resend.
-constexpr size_t kEchoesOwedMax = 6;
+constexpr size_t kChecksOwedMax = 6;
+// With more memory nodes than this, the rare beats grow rarer.
+constexpr size_t kRareLinkCountMax = 40;
+constexpr uint16_t kBeatDelayWireVersion = 14;
+// More than the usual age of etcd's last word. It leaves the memory nodes time to answer.
+constexpr Duration kEtcdPatience = Isolation::kPatience - 6 * wire::kSlowBeatPeriod;
 // etcd has a range's new set within this time.
 constexpr Duration kRouteDelayMax = 3s;
 // Twice the longest time between roll calls. A longer silence may hide a move, even if the lease
@@ -43,8 +48,8 @@ bool Due(Instant& next, Instant now, Duration spacing) {
 
 bool LeaseHolder::Link::OnFrame(std::string_view frame) {
   heard_at = lease_holder.loop_.now();
-  return wire::DispatchLeaseMessage<wire::Echo, wire::Nudge, wire::Alarm, wire::Served,
-                                    wire::Vacancy, wire::Renewed>(
+  return wire::DispatchLeaseMessage<wire::Nudge, wire::Alarm, wire::Served, wire::Vacancy,
+                                    wire::Renewed>(
       frame, [this](const auto& message) { lease_holder.Handle(*this, message); });
 }
 
@@ -78,6 +83,7 @@ void LeaseHolder::Tell(const LaneEntry& entry, Call call) {
 
 void LeaseHolder::AwaitContact(io::Loop& lane, bool at_once, OnContact then) {
   loop_.Post([this, &lane, at_once, then = std::move(then)]() mutable {
+    lease_periods_.NeedContacts(loop_.now());
     if (at_once && last_contact_.at >= loop_.now() - LeasePeriods::kBriskSpacing) {
       return lane.Post(std::bind_front(std::move(then), last_contact_));
     }
@@ -186,23 +192,27 @@ void LeaseHolder::DoBackgroundTasks() {
   });
   LinkToAll();
   for (auto& [node, link] : links_) {
-    if (link.answered && link.echoes_owed > 1) SetAnswered(link, false);
-    if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
+    if (link.answered && link.checks_owed > 1) SetAnswered(link, false);
+    if (link.checks_owed >= kChecksOwedMax) link.channel.reset();
   }
-  CountEchoes();
-  const Instant etcd_heard_at = std::max(directory_.isolation().etcd_heard_at(), Instant());
-  roll_call_.ForgetMissedBefore(etcd_heard_at - kRouteDelayMax);
+  const bool misses_two = in_touch_.size() + 1 < links_.size();
+  if (misses_two) FollowRoutes();
+  is_stranded_ = misses_two && roll_call_.IsStrandedWith(in_touch_);
+  CountAnswers();
+  roll_call_.ForgetMissedBefore(EtcdHeardAt() - kRouteDelayMax);
   WithholdStrandedClaims();
   ChooseWatchers();
   for (auto& [node, link] : links_) {
     const wire::Beat next = NextBeat(link);
-    const Duration period = next.pace == wire::Pace::kRare && link.echoes_owed == 0
-                                ? wire::kRareBeatPeriod
-                                : wire::kSlowBeatPeriod;
+    const bool is_rare = next.pace == wire::Pace::kRare && link.checks_owed == 0 && !link.stands_by;
+    const Duration period =
+        is_rare ? wire::kRareBeatPeriod +
+                      std::min(next.delay_ms.value, link.last_beat.delay_ms.value) * 1ms
+                : wire::kSlowBeatPeriod;
     if (!link.channel) {
       Dial(link);
-    } else if (now + wire::kSlowBeatPeriod / 2 >= link.asked_at + period) {
-      Beat(link, /*wants_echo=*/true);
+    } else if (now + wire::kSlowBeatPeriod / 2 >= link.checked_at + period) {
+      Check(link);
     } else if (next.pace != link.last_beat.pace || next.watch != link.last_beat.watch) {
       Beat(link);
     }
@@ -210,14 +220,38 @@ void LeaseHolder::DoBackgroundTasks() {
 }
 
 // A node that etcd has forgotten cannot be declared lost, so it counts only while a set names it.
-void LeaseHolder::CountEchoes() {
+void LeaseHolder::CountAnswers() {
   std::vector<Instant> times;
-  for (const auto& [node, link] : links_) {
-    const bool is_gone = directory_.IsLost(node) || (directory_.isolation().IsForgotten(node) &&
-                                                     !roll_call_.HoldsReplicas(node));
-    if (!is_gone) times.push_back(link.echoed_at);
+  for (auto& [node, link] : links_) {
+    const bool is_forgotten = directory_.isolation().IsForgotten(node);
+    if (is_forgotten) FollowRoutes();
+    link.is_gone = directory_.IsLost(node) || (is_forgotten && !roll_call_.HoldsReplicas(node));
+    link.is_gone ? roll_call_.Forget(node) : times.push_back(link.answered_at);
   }
   directory_.isolation().HearMemoryNodes(std::move(times));
+}
+
+Instant LeaseHolder::EtcdHeardAt() const {
+  return std::max(directory_.isolation().etcd_heard_at(), Instant());
+}
+
+bool LeaseHolder::MissesEtcd() const { return loop_.now() >= EtcdHeardAt() + kEtcdPatience; }
+
+void LeaseHolder::FollowRoutes() {
+  const uint64_t placement = directory_.placement_version();
+  if (std::exchange(placement_version_, placement) != placement) {
+    roll_call_.SetReplicaSets(directory_.ReplicaSets());
+    LinkToAll();
+  }
+  // Owners count a range that has moved lately as an exception, until the exceptions date from
+  // later. That holds all connections up for a moment, so it happens only after a move.
+  const uint64_t routes = directory_.route_version();
+  if (std::exchange(route_version_, routes) != routes)
+    rerouted_at_ = loop_.ExactNow() + lease_periods_.length();
+  if (const Instant heard_at = EtcdHeardAt(); informed_at_ < std::min(rerouted_at_, heard_at)) {
+    LinkToAll();
+    informed_at_ = heard_at;
+  }
 }
 
 // An owner that is isolated, or has lost most of a range's replicas, must not keep the rest from
@@ -281,25 +315,42 @@ void LeaseHolder::BeatBriskly() {
 
 void LeaseHolder::AskForRenewal(Instant asked, LeasePeriods::Urgency urgency) {
   const bool overdue = urgency == LeasePeriods::Urgency::kOverdue;
-  const uint64_t version = directory_.placement_version();
-  const bool has_moved = std::exchange(placement_version_, version) != version;
-  if (has_moved) roll_call_.SetReplicaSets(directory_.ReplicaSets());
-  if (overdue || has_moved) LinkToAll();
+  const bool calls_roll = lease_periods_.NeedsContacts(asked);
+  calling_since_ = calls_roll ? std::min(calling_since_, asked) : Instant::max();
+  if (calls_roll) FollowRoutes();
+  if (overdue) LinkToAll();
+  // These beats take the place of its next.
+  brisk_timer_.Cancel();
   for (auto& [node, link] : links_) {
+    const bool is_peer = link.watches || (overdue && link.stands_by);
     // Haste is only for a reading of some clock.
-    const bool is_called =
-        urgency != LeasePeriods::Urgency::kHastened && roll_call_.HoldsReplicas(node);
-    if (!is_called && !link.watches && !(overdue && link.stands_by)) continue;
-    if (!link.channel && (overdue || !last_contact_.unreached.empty())) Dial(link);
-    roll_call_.OnAsked(node, asked);
-    link.Send(wire::Renewal{static_cast<uint64_t>(asked.time_since_epoch().count())});
+    const bool is_called = calls_roll && urgency != LeasePeriods::Urgency::kHastened &&
+                           (!link.is_gone || roll_call_.HoldsReplicas(node));
+    if (!is_peer && !is_called) continue;
+    if (!link.channel && (overdue || (calls_roll && !last_contact_.unreached.empty())) &&
+        (is_peer || roll_call_.HoldsReplicas(node))) {
+      Dial(link);
+    }
+    if (link.watches) Beat(link);
+    Ask(link, asked, /*is_brief=*/!calls_roll);
   }
+}
+
+void LeaseHolder::Ask(Link& link, Instant asked, bool is_brief) {
+  is_brief ? void(link.brief_at = asked) : roll_call_.OnAsked(link.node, asked);
+  link.Send(wire::Renewal{static_cast<uint64_t>(asked.time_since_epoch().count()), {is_brief}});
 }
 
 wire::Beat LeaseHolder::NextBeat(const Link& link) const {
   wire::Beat beat{.pace = wire::Pace::kRare, .watch = link.watches, .reluctant = reluctant_};
   if (link.watches || loop_.now() < link.used_until) beat.pace = wire::Pace::kSlow;
   if (link.watches && loop_.now() < busy_until_) beat.pace = wire::Pace::kBrisk;
+  if (beat.pace == wire::Pace::kRare && links_.size() > kRareLinkCountMax && link.answered &&
+      link.channel && link.channel->stream().wire_version() >= kBeatDelayWireVersion &&
+      !MissesEtcd()) {
+    beat.delay_ms.value =
+        wire::kRareBeatPeriod / 1ms * (links_.size() - kRareLinkCountMax) / kRareLinkCountMax;
+  }
   return beat;
 }
 
@@ -308,25 +359,27 @@ void LeaseHolder::Dial(Link& link) {
   link.channel.emplace(
       loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease, 0, link.node}),
       rpc::Channel::Role::kAsks, link);
-  link.echoes_owed = 0;
-  link.echo_questions.clear();
+  link.checks_owed = 0;
   link.withheld.clear();
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
   for (const auto& [place, claim] : claims_.all()) link.Send(claim);
-  Beat(link, /*wants_echo=*/true);
+  Check(link);
 }
 
-void LeaseHolder::Beat(Link& link, bool wants_echo) {
+void LeaseHolder::Beat(Link& link) {
   link.last_beat = NextBeat(link);
-  link.last_beat.wants_echo = wants_echo;
   link.Send(link.last_beat);
   if (link.last_beat.pace == wire::Pace::kBrisk) {
     brisk_timer_.Within(wire::BeatPeriod(wire::Pace::kBrisk, timeout_));
   }
-  if (!wants_echo) return;
-  link.asked_at = loop_.now();
-  link.echo_questions.push_back(link.asked_at);
-  if (link.echoes_owed++ == 0 && link.answered) link.silent_since = loop_.now();
+}
+
+// Without etcd, the sets that the nodes name show which of them count.
+void LeaseHolder::Check(Link& link) {
+  const Instant now = link.checked_at = loop_.now();
+  Beat(link);
+  Ask(link, now, /*is_brief=*/!lease_periods_.NeedsContacts(now) && !MissesEtcd());
+  if (link.checks_owed++ == 0 && link.answered) link.silent_since = now;
 }
 
 bool LeaseHolder::Record(const wire::Claim& claim) {
@@ -358,18 +411,6 @@ void LeaseHolder::SendPostponedClaims() {
   }
 }
 
-void LeaseHolder::Handle(Link& link, const wire::Echo& /*echo*/) {
-  if (!link.echo_questions.empty()) {
-    link.echoed_at = link.echo_questions.front();
-    link.echo_questions.pop_front();
-    // Otherwise the next background task is soon enough.
-    if (directory_.isolation().HoldsAt(loop_.now() + 2 * wire::kSlowBeatPeriod)) CountEchoes();
-  }
-  link.echoes_owed = 0;
-  if (link.answered) return;
-  link.silent_since ? link.regain_timer.Within(kRegainDelay) : Regain(link);
-}
-
 void LeaseHolder::Regain(Link& link) {
   if (!link.channel) return;
   SetAnswered(link, true);
@@ -378,6 +419,51 @@ void LeaseHolder::Regain(Link& link) {
       lane.OnReachable(node, since);
     });
   }
+}
+
+void LeaseHolder::Handle(Link& link, const wire::Renewed& renewed) {
+  const Instant asked(Duration(static_cast<int64_t>(renewed.asked)));
+  const Instant now = loop_.ExactNow();
+  if (asked > now || asked < Instant()) return;
+  link.answered_at = std::max(link.answered_at, asked);
+  link.checks_owed = 0;
+  // Otherwise the next background task is soon enough.
+  if (directory_.isolation().HoldsAt(now + 2 * wire::kSlowBeatPeriod)) CountAnswers();
+  if (!link.answered) link.silent_since ? link.regain_timer.Within(kRegainDelay) : Regain(link);
+
+  const bool calls_roll = lease_periods_.NeedsContacts(now);
+  // Readings that lie seconds apart would add small pauses up.
+  calls_roll || link.stands_by ? lease_periods_.OnReading(link.node, {renewed.clock, asked, now})
+                               : lease_periods_.ForgetWitness(link.node);
+  OnRollAnswer(link, renewed, asked);
+  if (!calls_roll) OnSignOfLife(link, asked);
+}
+
+// It takes two nodes, as a commit does.
+void LeaseHolder::OnSignOfLife(const Link& link, Instant asked) {
+  const Link* other = latest_link_;
+  if (other == nullptr || asked > other->answered_at) latest_link_ = &link;
+  if (other == nullptr || other == &link) return;
+  lease_periods_.OnSignOfLife(std::min(asked, other->answered_at), is_stranded_);
+}
+
+void LeaseHolder::OnRollAnswer(Link& link, const wire::Renewed& renewed, Instant asked) {
+  const auto& sets = renewed.replica_sets.value;
+  if (sets) {
+    roll_call_.OnNamed(link.node, *sets);
+    for (const RollCall::Members& members : *sets) {
+      for (const std::string& node : members) LinkTo(node);
+    }
+  }
+  if (sets || asked > link.brief_at) NoteMissedSets(link, renewed);
+  if (asked <= link.brief_at) return;
+  std::optional<Contact> contact = roll_call_.OnAnswer(link.node, asked);
+  // The routes are followed only while the roll is called.
+  if (!contact || asked < calling_since_) return;
+  contact->informed_at = informed_at_;
+  last_contact_ = *contact;
+  lease_periods_.OnContact(*contact);
+  TellWaiters(contact);
 }
 
 // The gap is timed by the other clock, as this one may have stood still. One that has started anew
@@ -391,31 +477,13 @@ void LeaseHolder::NoteMissedSets(Link& link, const wire::Renewed& renewed) {
   const bool reaches_all = last_contact_.unreached.empty() && last_contact_.at > now - kSilenceMax;
   for (const wire::FreedSet& set : renewed.freed_sets.value) {
     if (set.age >= std::min<uint64_t>(gap, INT64_MAX)) continue;
-    if (reaches_all && lease_periods_.UnbrokenSince(now - Duration(set.age)) != kNoLeasePeriod) {
-      continue;
-    }
+    const Instant freed_at = now - Duration(set.age);
+    const bool was_watched = reaches_all && calling_since_ <= freed_at &&
+                             lease_periods_.UnbrokenSince(freed_at) != kNoLeasePeriod;
+    if (was_watched || freed_at < EtcdHeardAt() - kRouteDelayMax) continue;
     roll_call_.OnMissed(set.members, now);
     for (const std::string& node : set.members) LinkTo(node);
   }
-}
-
-void LeaseHolder::Handle(Link& link, const wire::Renewed& renewed) {
-  const Reading reading{renewed.clock, Instant(Duration(static_cast<int64_t>(renewed.asked))),
-                        loop_.ExactNow()};
-  if (reading.asked > reading.answered || reading.asked < Instant()) return;
-  lease_periods_.OnReading(link.node, reading);
-  if (const auto& sets = renewed.replica_sets.value) {
-    roll_call_.OnNamed(link.node, *sets);
-    for (const RollCall::Members& members : *sets) {
-      for (const std::string& node : members) LinkTo(node);
-    }
-  }
-  NoteMissedSets(link, renewed);
-  const std::optional<Contact> contact = roll_call_.OnAnswer(link.node, reading.asked);
-  if (!contact) return;
-  last_contact_ = *contact;
-  lease_periods_.OnContact(*contact);
-  TellWaiters(contact);
 }
 
 void LeaseHolder::Handle(Link& link, const wire::Nudge& /*nudge*/) { Beat(link); }

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
+#include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
 
-#include <atomic>
 #include "common/io/loop/loop.h"
 #include "common/rpc/channel.h"
 #include "protocol/lease/claims.h"
@@ -18,7 +18,11 @@ namespace weir::lease {
 // A compute node's side of leases. It keeps a connection to every memory node, beats on it, and
 // passes its lanes' claims on. Only a few memory nodes, its watchers, get brisk beats; they alert
 // the others. When most of a range's replicas have offered it the range, it has a lane take over.
-// It also keeps the node's LeasePeriods, by a RollCall of the memory nodes.
+//
+// Each beat may carry a renewal, and their answers are all that it knows of the memory nodes. They
+// keep the node's LeasePeriods. Only while Redis clients or proxies rely on those does it call the
+// roll of all memory nodes. Otherwise its packets do not grow with their number.
+//
 // It should have a loop to itself, so that a busy lane is not taken for a dead node.
 class LeaseHolder {
  public:
@@ -79,15 +83,16 @@ class LeaseHolder {
     std::string node;
     std::optional<rpc::Channel> channel;
     bool answered = false;  // On this connection, and lately.
-    // When the first unanswered echo was asked for. Nothing if the node then closed the connection.
+    bool is_gone = false;   // For good.
+    // When the first unanswered check was sent. Nothing if the node then closed the connection.
     std::optional<Instant> silent_since;
-    size_t echoes_owed = 0;
+    size_t checks_owed = 0;
     Instant heard_at;
     Instant next_dial;
-    Instant asked_at;                    // For an echo, last.
-    std::deque<Instant> echo_questions;  // The open ones on this connection.
-    Instant echoed_at = Instant::min();  // When the last answered one was asked.
-    std::optional<uint64_t> clock;       // In its last answer to a renewal.
+    Instant checked_at;
+    Instant brief_at = Instant::min();     // When the last brief renewal was sent.
+    Instant answered_at = Instant::min();  // When the last one that it answered was.
+    std::optional<uint64_t> clock;         // In its last answer that was not brief.
     Instant used_until;
     bool watches = false;
     bool stands_by = false;  // As a witness, for when the watchers are late.
@@ -114,7 +119,6 @@ class LeaseHolder {
     Instant expiry;
   };
 
-  void Handle(Link& link, const wire::Echo& echo);
   void Handle(Link& link, const wire::Renewed& renewed);
   void Handle(Link& link, const wire::Nudge& nudge);
   void Handle(Link& link, const wire::Alarm& alarm);
@@ -126,7 +130,11 @@ class LeaseHolder {
   void SetAnswered(Link& link, bool answered);
   void Regain(Link& link);
   void DoBackgroundTasks();
-  void CountEchoes();
+  void CountAnswers();
+  // Then only the memory nodes keep this node from being isolated.
+  bool MissesEtcd() const;
+  Instant EtcdHeardAt() const;
+  void FollowRoutes();
   bool IsIsolated() { return directory_.isolation().HoldsAt(loop_.now()); }
   void ChooseWatchers();
   void WithholdStrandedClaims();
@@ -134,12 +142,17 @@ class LeaseHolder {
   Link* Herald();
   void BeatBriskly();
   void AskForRenewal(Instant asked, LeasePeriods::Urgency urgency);
-  // Those of copies that were freed while this node heard neither that one nor all quorums.
+  void Ask(Link& link, Instant asked, bool is_brief);
+  void OnSignOfLife(const Link& link, Instant asked);
+  void OnRollAnswer(Link& link, const wire::Renewed& renewed, Instant asked);
+  // Those of copies that were freed since that node last named its sets.
   void NoteMissedSets(Link& link, const wire::Renewed& renewed);
   void TellWaiters(const std::optional<Contact>& contact);
   wire::Beat NextBeat(const Link& link) const;
   void Dial(Link& link);
-  void Beat(Link& link, bool wants_echo = false);
+  void Beat(Link& link);
+  // A beat and a renewal, whose answer shows that the node is in touch.
+  void Check(Link& link);
   // False if it is no news.
   bool Record(const wire::Claim& claim);
   void Broadcast(const wire::Claim& claim);
@@ -170,6 +183,12 @@ class LeaseHolder {
   io::Timer postponed_timer_;
   RollCall roll_call_;
   uint64_t placement_version_ = 0;  // Of the directory, as the roll call knows it.
+  uint64_t route_version_ = 0;      // Likewise.
+  Instant calling_since_ = Instant::max();
+  Instant rerouted_at_ = Instant::min();  // A lease's length after that last changed.
+  Instant informed_at_ = Instant::min();
+  bool is_stranded_ = false;           // By the checks.
+  const Link* latest_link_ = nullptr;  // It has answered the latest question.
   Contact last_contact_{Instant::min()};
   std::vector<ContactWaiter> contact_waiters_;
   io::Timer no_contact_timer_{loop_, [this] { TellWaiters(std::nullopt); }};

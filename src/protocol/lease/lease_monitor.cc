@@ -80,7 +80,7 @@ void LeaseMonitor::Handle(Session& session, const wire::Hello& hello) {
 
 void LeaseMonitor::Handle(Session& session, const wire::Beat& beat) {
   if (session.failure_detector->lapsed()) SurveyWithin(0ns);
-  session.failure_detector->Hear(loop_.now(), beat.pace);
+  session.failure_detector->Hear(loop_.now(), beat.pace, beat.delay_ms.value * 1ms);
   session.last_beat = beat;
   session.look_timer.After(session.failure_detector->look_period());
   if (beat.wants_echo) session.Send(wire::Echo{});
@@ -102,6 +102,11 @@ void LeaseMonitor::Handle(Session& session, const wire::Renewal& renewal) {
   renewed.asked = renewal.asked;
   renewed.clock = clock_.Read();
   const uint64_t version = replica_sets_.version();
+  if (renewal.is_brief.value) {
+    if (std::exchange(dated_version_, version) != version) FreedSets();
+    session.Send(renewed);
+    return;
+  }
   if (session.told_version != version) {
     // In this order, a copy that goes meanwhile is in at least one.
     renewed.replica_sets.value = replica_sets_.All();

@@ -74,7 +74,7 @@ class LeaseMonitor {
   void Handle(Session& session, const wire::Served& served);
   void Handle(Session& session, wire::Vacancy vacancy);
   void Close(Session& session);
-  // Their ages count from when they were first asked for, which errs young.
+  // Their ages count from the first renewal after each, which errs young.
   std::vector<wire::FreedSet> FreedSets();
 
   // Demands a beat of the node, which a client doubts or a watcher finds overdue.
@@ -97,6 +97,7 @@ class LeaseMonitor {
   const Clock clock_{loop_};
   const ReplicaSets& replica_sets_;
   std::map<uint64_t, Instant> freed_at_;  // By the version of those.
+  uint64_t dated_version_ = 0;
   VisitReplicas visit_replicas_;
   Level level_;
   SlotTable<Session> sessions_;

@@ -5,7 +5,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 
+#include "common/base/check.h"
 #include "common/base/counter.h"
 
 namespace weir::lease {
@@ -14,19 +16,29 @@ namespace {
 constexpr Duration kSpacingMax = 250ms;
 // A witness that is later may be dead, and requests must not wait for it.
 constexpr Duration kRegularsPatience = 10ms;
+constexpr Duration kOverdueAfter = kRegularsPatience / 2;
 constexpr size_t kEndedCountMax = 256;
+// Longer than a handshake may take, after which the connection is a Caller.
+constexpr Duration kNeedLength = 15s;
 
 Counter fences("weir_lease_fences_total",
                "Times that this node was fenced for having lost its lease");
 
 }  // namespace
 
+void LeasePeriods::Exceptions::Add(const Exceptions& others) {
+  std::vector<std::string> both;
+  std::ranges::set_union(unreached, others.unreached, std::back_inserter(both));
+  *this = {std::move(both), std::min(expiry, others.expiry)};
+}
+
 LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, Ask ask, size_t witness_count)
     : loop_(loop),
       length_(length),
       ask_(std::move(ask)),
       witness_count_(witness_count),
-      timer_(loop, [this] { Tick(); }) {
+      timer_(loop, [this] { Tick(); }),
+      started_(loop.ExactNow()) {
   timer_.After(0ns);
 }
 
@@ -57,13 +69,41 @@ LeasePeriod LeasePeriods::OfConnection(Instant opened_after, Instant now) const 
 }
 
 std::optional<Instant> LeasePeriods::ExpiryOf(LeasePeriod lease_period) const {
-  const Standing now = standing();
-  if (lease_period != kNoLeasePeriod && lease_period == now.lease_period) return now.expiry;
   const std::lock_guard lock(mutex_);
-  const auto ended = std::ranges::lower_bound(ended_, lease_period, {}, &Ended::lease_period);
-  const bool is_known = ended != ended_.end() && ended->lease_period == lease_period &&
-                        ended->pause_count == pause_count();
-  return is_known ? ended->expiry : std::nullopt;
+  if (lease_period < first_remembered_ || lease_period > last_lease_period_) return std::nullopt;
+  Instant first_lapse = Instant::max();
+  for (auto ended = std::ranges::lower_bound(ended_, lease_period, {}, &Ended::lease_period);
+       ended != ended_.end(); ++ended) {
+    first_lapse = std::min(first_lapse, ended->exceptions.expiry);
+    if (!ended->expiry) continue;
+    if (ended->pause_count != pause_count()) return std::nullopt;
+    return std::min(*ended->expiry, first_lapse);
+  }
+  WEIR_CHECK(lease_period_ == last_lease_period_);
+  return ExpiryAfter(contact_at_);
+}
+
+LeasePeriods::Exceptions LeasePeriods::ExceptionsOf(LeasePeriod lease_period) const {
+  const std::lock_guard lock(mutex_);
+  Exceptions exceptions;
+  for (auto ended = std::ranges::lower_bound(ended_, lease_period, {}, &Ended::lease_period);
+       ended != ended_.end(); ++ended) {
+    exceptions.Add(ended->exceptions);
+    if (ended->expiry) return exceptions;
+  }
+  exceptions.Add(exceptions_);
+  return exceptions;
+}
+
+void LeasePeriods::NeedContacts(Instant now) { needed_until_ = now + kNeedLength; }
+
+// The connections have waited since the door last looked, so later signs of life count no longer.
+void LeasePeriods::OnKnock(const io::Loop& door) {
+  const std::lock_guard lock(mutex_);
+  NeedContacts(door.ExactNow());
+  if (sign_of_life_at_ <= door.previous_turn()) return;
+  sign_of_life_at_ = door.previous_turn();
+  contact_at_ = std::min(contact_at_.load(), sign_of_life_at_);
 }
 
 Instant LeasePeriods::ExpiryAfter(Instant contact_at) const {
@@ -73,13 +113,10 @@ Instant LeasePeriods::ExpiryAfter(Instant contact_at) const {
 }
 
 LeasePeriods::Standing LeasePeriods::standing() const {
-  const Standing standing{lease_period_, confirmed_, ExpiryAfter(contact_at_)};
-  return standing.lease_period == lease_period_ ? standing : Standing{};
-}
-
-std::vector<std::string> LeasePeriods::unreached() const {
-  const std::lock_guard lock(mutex_);
-  return unreached_;
+  while (true) {
+    const Standing standing{lease_period_, confirmed_, ExpiryAfter(contact_at_), has_exceptions_};
+    if (standing.lease_period == lease_period_) return standing;
+  }
 }
 
 void LeasePeriods::AfterConfirming(Instant time, io::Loop& loop, Task then) {
@@ -109,8 +146,11 @@ void LeasePeriods::AskNow(Urgency urgency) {
 void LeasePeriods::Tick() {
   timer_.After(spacing());
   EndIfExpired();
-  const bool overdue = contact_at_.load() < std::exchange(ticked_, loop_.now());
+  const bool overdue = contact_at_.load() < ticked_ ||
+                       (!waiters_.empty() && asked_at_ < loop_.now() - kOverdueAfter);
+  ticked_ = loop_.now();
   AskNow(overdue ? Urgency::kOverdue : Urgency::kRoutine);
+  LogChanges();
 }
 
 void LeasePeriods::OnReading(const std::string& witness, const Reading& reading) {
@@ -119,7 +159,9 @@ void LeasePeriods::OnReading(const std::string& witness, const Reading& reading)
     return;
   }
   // So none spans this pause, and Confirm() counts it.
-  std::erase_if(pause_detectors_, [&](const auto& other) { return other.first != witness; });
+  for (auto& [other, detector] : pause_detectors_) {
+    if (other != witness) detector.Reset();
+  }
   End();
 }
 
@@ -171,34 +213,80 @@ void LeasePeriods::Confirm() {
   ServeWaiters();
 }
 
-// If the process freezes after the check, what it then publishes has expired as well.
 void LeasePeriods::OnContact(const Contact& contact) {
   EndIfExpired();
-  const Instant now = loop_.ExactNow();
-  if (contact.at < contact_at_.load() || ExpiryAfter(contact.at) <= now) return;
-  if (lease_period_ != kNoLeasePeriod && contact.unreached != unreached_) {
-    // Nodes that have only just gone missing have until the expiry.
-    if (!std::ranges::includes(unreached_, contact.unreached)) return;
-    End();
-  }
-  contact_at_ = contact.at;
-  stranded_ = contact.stranded;
-  if (lease_period_ == kNoLeasePeriod) Begin(contact, now);
+  const std::lock_guard lock(mutex_);
+  Renew(contact, loop_.ExactNow());
 }
 
-void LeasePeriods::Begin(const Contact& contact, Instant now) {
-  if (contact.unreached != unreached_) {
-    if (!contact.unreached.empty()) {
-      spdlog::info("this node refuses writes to the ranges that have no quorum without {}",
-                   fmt::join(contact.unreached, ", "));
+void LeasePeriods::OnSignOfLife(Instant asked, bool stranded) {
+  EndIfExpired();
+  const std::lock_guard lock(mutex_);
+  const Instant now = loop_.ExactNow();
+  if (NeedsContacts(now)) return;
+  sign_of_life_at_ = std::max(sign_of_life_at_, asked);
+  Renew({.at = asked, .stranded = stranded}, now);
+}
+
+// If the process freezes after the checks, what it then publishes has expired as well.
+void LeasePeriods::Renew(const Contact& contact, Instant now) {
+  const bool is_whole = contact.unreached.empty();
+  // Of two witnesses, the one that misses nothing may be the slower.
+  const bool is_news = contact.at >= contact_at_.load() ||
+                       (is_whole && has_exceptions_ && contact.at + length_ > exceptions_.expiry);
+  if (!is_news || ExpiryAfter(contact.at) <= now) return;
+  const bool is_wide = !is_whole && !contact.is_narrow;
+  if (lease_period_ != kNoLeasePeriod) {
+    // Nodes that have only just gone missing have until the expiry.
+    if (is_wide && !(are_wide_ && std::ranges::includes(exceptions_.unreached, contact.unreached)))
+      return;
+    const bool have_returned = !std::ranges::includes(contact.unreached, exceptions_.unreached);
+    if (have_returned && are_wide_) {
+      Break();
+    } else if (now >= exceptions_.expiry &&
+               (have_returned || contact.informed_at > exceptions_.expiry)) {
+      Remember({lease_period_, began_, std::nullopt, exceptions_});
+      return Begin(contact, now);
     }
-    const std::lock_guard lock(mutex_);
-    unreached_ = contact.unreached;
   }
+  if (lease_period_ == kNoLeasePeriod) return Begin(contact, now);
+  is_whole ? void(exceptions_ = {})
+           : exceptions_.Add({contact.unreached, contact_at_.load() + length_});
+  has_exceptions_ = !is_whole;
+  contact_at_ = contact.at;
+  stranded_from_ = !contact.stranded ? Instant::max() : is_whole ? now : exceptions_.expiry;
+}
+
+// The ranges that it misses may since have moved to nodes that it has never heard of. So their
+// silence goes on from the last lease period, or from when it last knew of all nodes.
+void LeasePeriods::Begin(const Contact& contact, Instant now) {
+  const Instant silent_since = std::max({std::min(exceptions_.expiry - length_, contact_at_.load()),
+                                         std::min(contact.informed_at, now), started_});
+  const bool is_whole = contact.unreached.empty();
+  exceptions_ = is_whole ? Exceptions{} : Exceptions{contact.unreached, silent_since + length_};
+  are_wide_ = !is_whole && !contact.is_narrow;
+  has_exceptions_ = true;  // Until the last lease period has been withdrawn.
+  contact_at_ = contact.at;
+  stranded_from_ = contact.stranded ? now : Instant::max();
   // Those who connected while the process was starting have not waited for longer than this.
   began_ = last_lease_period_ == kNoLeasePeriod ? now - length_ / 2 : now;
-  published_at_ = now;
+  if (lease_period_ == kNoLeasePeriod) {
+    published_at_ = now;
+    first_unbroken_ = last_lease_period_ + 1;
+  }
   lease_period_ = ++last_lease_period_;
+  has_exceptions_ = !is_whole;
+}
+
+void LeasePeriods::Remember(Ended ended) {
+  ended_.push_back(std::move(ended));
+  if (ended_.size() <= kEndedCountMax) return;
+  if (ended_[0].expiry) {
+    first_remembered_ = ended_[0].lease_period + 1;
+  } else {
+    ended_[1].exceptions.Add(ended_[0].exceptions);
+  }
+  ended_.pop_front();
 }
 
 void LeasePeriods::EndIfExpired() {
@@ -207,23 +295,30 @@ void LeasePeriods::EndIfExpired() {
 
 // On any thread.
 void LeasePeriods::End() {
-  {
-    const std::lock_guard lock(mutex_);
-    Ended ended{lease_period_, began_, ExpiryAfter(contact_at_), pause_count()};
-    if (ended.lease_period == kNoLeasePeriod) return;
-    ended_at_ = loop_.ExactNow();
-    lease_period_ = kNoLeasePeriod;
-    // For the ranges that it did not cover, the silence before it has lasted until now.
-    if (!unreached_.empty()) {
-      ended.expiry = ended_.empty() ? std::nullopt : ended_.back().expiry;
-      if (!ended_.empty()) ended.pause_count = ended_.back().pause_count;
-    }
-    ended_.push_back(ended);
-    if (ended_.size() > kEndedCountMax) ended_.pop_front();
-  }
+  const std::lock_guard lock(mutex_);
+  Break();
+}
+
+void LeasePeriods::Break() {
+  if (lease_period_ == kNoLeasePeriod) return;
+  Remember({lease_period_, began_, ExpiryAfter(contact_at_), exceptions_, pause_count()});
+  ended_at_ = loop_.ExactNow();
+  lease_period_ = kNoLeasePeriod;
   fences.Add();
-  spdlog::info(
-      "this node has lost its lease, and takes the writes that were sent until now for late");
+}
+
+// Not where they happen, as the lanes must not wait for the log.
+void LeasePeriods::LogChanges() {
+  if (const Instant ended_at = ended_at_; std::exchange(logged_end_, ended_at) != ended_at) {
+    spdlog::info(
+        "this node has lost its lease, and takes the writes that were sent until now for late");
+  }
+  const bool has_lapsed = current() != kNoLeasePeriod && loop_.now() >= exceptions_.expiry;
+  if (has_lapsed && exceptions_.unreached != logged_unreached_) {
+    spdlog::info("this node has lost its lease for the ranges that have no quorum without {}",
+                 fmt::join(exceptions_.unreached, ", "));
+  }
+  logged_unreached_ = has_lapsed ? exceptions_.unreached : std::vector<std::string>();
 }
 
 }  // namespace weir::lease

@@ -32,10 +32,14 @@ struct Birth {
 // writes may wait unseen, so it must know when each such silence began.
 //
 // A lease period lasts until `length` after the oldest sign of life on a write's way: the last
-// Pulse of each loop, and the last Contact with the replicas. All its contacts have the same
-// exceptions, and it covers no write to those ranges. One that has run out is never resumed.
-// Nothing here stops a write, since the process could freeze after any check: each write carries
-// its due time and the exceptions to its owner, which does.
+// Pulse of each loop, and the last Contact with the replicas. One that has run out is never
+// resumed. Nothing here stops a write, since the process could freeze after any check: each write
+// carries its due time and the exceptions to its owner, which does.
+//
+// For the ranges that are exceptions, the lease runs out by itself. When they change after that,
+// the lease period gives way to the next without a break, so that each connection finds the end of
+// the input that they apply to. Only narrow exceptions come and go like that. Wider ones look like
+// a partition, and end the lease period for all ranges.
 //
 // A pause may also stop this process's clock. Only the witnesses' clocks show that, so a stretch
 // that too few of them span counts as such a pause. Those that answer first may have shared it, so
@@ -54,6 +58,32 @@ class LeasePeriods {
     LeasePeriod lease_period = kNoLeasePeriod;
     Instant confirmed;  // Up to then, no pause that stopped this clock can have gone unnoticed.
     Instant expiry;
+    bool has_exceptions = false;
+  };
+
+  // For a range that has had no quorum without those memory nodes at some time since the
+  // silence began, the lease ran out at `expiry`, which is one length after that.
+  struct Exceptions {
+    void Add(const Exceptions& others);
+
+    std::vector<std::string> unreached;  // Sorted.
+    Instant expiry = Instant::max();
+  };
+
+  // A client's connection, from which the network may hold bytes back.
+  class Caller {
+   public:
+    explicit Caller(const LeasePeriods* lease_periods) : lease_periods_(lease_periods) {
+      if (lease_periods_ != nullptr) ++lease_periods_->caller_count_;
+    }
+    Caller(const Caller&) = delete;
+    Caller& operator=(const Caller&) = delete;
+    ~Caller() {
+      if (lease_periods_ != nullptr) --lease_periods_->caller_count_;
+    }
+
+   private:
+    const LeasePeriods* const lease_periods_;
   };
 
   enum class Urgency : uint8_t { kRoutine, kHastened, kOverdue };
@@ -71,13 +101,27 @@ class LeasePeriods {
   // Those that are asked every question, and are in touch.
   void SetRegulars(std::vector<std::string> witnesses) { regulars_ = std::move(witnesses); }
   void OnReading(const std::string& witness, const Reading& reading);
+  // It will not be read for a long time.
+  void ForgetWitness(const std::string& witness) { pause_detectors_.erase(witness); }
   void OnContact(const Contact& contact);
+  // Some memory nodes have answered a question from then. That does for a contact while none is
+  // needed.
+  void OnSignOfLife(Instant asked, bool stranded);
   // The next question follows the last within kBriskSpacing.
   void AskBriskly() { timer_.NoLaterThan(ticked_ + kBriskSpacing); }
 
   // The rest is thread-safe.
   Duration length() const { return length_; }
   LeasePeriod current() const { return lease_period_; }
+  // Whether it is the current one, or has led to that without a break.
+  bool Lasts(LeasePeriod lease_period) const {
+    return lease_period <= current() && lease_period >= first_unbroken_;
+  }
+  // Whether anyone relies on contacts, or is about to.
+  bool NeedsContacts(Instant now) const { return now < needed_until_.load() || caller_count_ > 0; }
+  void NeedContacts(Instant now);
+  // For the door, before it accepts connections.
+  void OnKnock(const io::Loop& door);
   // The current lease period if it had begun by then, and otherwise kNoLeasePeriod.
   LeasePeriod UnbrokenSince(Instant time) const;
   // For a connection that the door has just passed on: the last lease period to begin before it was
@@ -86,10 +130,12 @@ class LeasePeriods {
   Standing standing() const;
   // Nothing if this clock may have stood still since then, or if it has been forgotten.
   std::optional<Instant> ExpiryOf(LeasePeriod lease_period) const;
-  // Of the latest lease period's contacts.
-  std::vector<std::string> unreached() const;
+  // Its own, and those of all that have followed it without a break.
+  Exceptions ExceptionsOf(LeasePeriod lease_period) const;
   // Whether it has a lease that covers any range.
-  bool MayWrite(Instant now) const { return standing().expiry > now && !stranded_; }
+  bool MayWrite(Instant now) const {
+    return now < std::min(standing().expiry, stranded_from_.load());
+  }
   // So lately that the next lease period may be about to begin, as after a stall.
   bool HasJustLapsed(Instant now) const { return now < ended_at_.load() + kLengthMin; }
   // For longer than a stall of the machine explains.
@@ -108,9 +154,10 @@ class LeasePeriods {
   };
 
   struct Ended {
-    LeasePeriod lease_period = kNoLeasePeriod;
+    LeasePeriod lease_period = kNoLeasePeriod;  // It may stand for some before it too.
     Instant began;
-    std::optional<Instant> expiry;
+    std::optional<Instant> expiry;  // Nothing if the next followed without a break.
+    Exceptions exceptions;
     uint64_t pause_count = 0;  // When the expiry was fixed.
   };
 
@@ -124,9 +171,14 @@ class LeasePeriods {
   Duration spacing() const;
   Instant ExpiryAfter(Instant contact_at) const;
   void Tick();
-  void Begin(const Contact& contact, Instant now);
   void EndIfExpired();
   void End();
+  void LogChanges();
+  // These need the mutex.
+  void Renew(const Contact& contact, Instant now);
+  void Begin(const Contact& contact, Instant now);
+  void Remember(Ended ended);
+  void Break();
 
   io::Loop& loop_;
   const Duration length_;
@@ -138,7 +190,7 @@ class LeasePeriods {
   LeasePeriod last_lease_period_ = kNoLeasePeriod;
   Instant ticked_;
   Instant asked_at_;
-  Instant published_at_;  // Of the last lease period.
+  Instant published_at_;  // Of the last lease period that followed a break.
   // Since when witnesses have spanned only stretches that begin after `confirmed_`.
   std::optional<Instant> gap_since_;
   std::vector<std::string> regulars_;
@@ -150,19 +202,29 @@ class LeasePeriods {
                             }};
   std::vector<Waiter> waiters_;
   io::Timer timer_;
+  const Instant started_;
+  Instant logged_end_ = Instant::min();
+  std::vector<std::string> logged_unreached_;
 
   // A lease period is published after all that describes it, and withdrawn before the next's.
   std::atomic<LeasePeriod> lease_period_ = kNoLeasePeriod;
+  std::atomic<LeasePeriod> first_unbroken_ = 1;
   std::atomic<Instant> began_{};
   std::atomic<Instant> ended_at_ = Instant::min();
   std::atomic<Instant> contact_at_{};
   std::atomic<Instant> confirmed_{};
   std::atomic<uint64_t> pause_count_ = 0;
-  std::atomic<bool> stranded_ = false;
+  std::atomic<bool> has_exceptions_ = false;
+  std::atomic<Instant> stranded_from_ = Instant::max();
+  std::atomic<Instant> needed_until_ = Instant::min();
+  mutable std::atomic<size_t> caller_count_ = 0;
   std::atomic<Instant> door_stalled_until_ = Instant::min();
-  mutable std::mutex mutex_;            // Guards the rest, and each end of a lease period.
-  std::vector<std::string> unreached_;  // Only the loop changes it.
-  std::deque<Ended> ended_;             // The latest, in order.
+  mutable std::mutex mutex_;  // Guards the rest, and each change of the lease period or its expiry.
+  Exceptions exceptions_;     // Of the latest lease period. Only the loop changes them.
+  bool are_wide_ = false;
+  Instant sign_of_life_at_ = Instant::min();  // The last that did for a contact.
+  std::deque<Ended> ended_;                   // The latest, in order.
+  LeasePeriod first_remembered_ = 1;
 };
 
 // Tells a router about the writes that it is given next. It belongs to one loop.

@@ -46,7 +46,8 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
       lease_periods_.OnReading(witness_, {TheirClock(), asked, ExactNow()});
       if (has_steady_witness_)
         lease_periods_.OnReading("steady", {steady_clock_.Read(), asked, ExactNow()});
-      lease_periods_.OnContact({asked, unreached_});
+      calls_roll_ ? lease_periods_.OnContact({asked, unreached_, false, is_narrow_, informed_at_})
+                  : lease_periods_.OnSignOfLife(asked, /*stranded=*/false);
     }
   }
   uint64_t TheirClock() const { return (now().time_since_epoch() + their_lead_).count(); }
@@ -58,6 +59,9 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
   bool has_steady_witness_ = false;
   const Clock steady_clock_{*this};
   std::vector<std::string> unreached_;
+  bool is_narrow_ = false;
+  bool calls_roll_ = true;
+  Instant informed_at_ = Instant::min();
   std::vector<Instant> questions_;
   Duration their_lead_ = 1000h;
   Duration their_gain_per_ms_{};
@@ -82,7 +86,7 @@ TEST_F(LeasePeriodsTest, AFalseAlarmEndsNoLeasePeriodAndTheBoundEndsAny) {
   }
 }
 
-TEST_F(LeasePeriodsTest, ALeasePeriodCoversTheSameRangesThroughout) {
+TEST_F(LeasePeriodsTest, WideExceptionsAreTheSameThroughoutALeasePeriod) {
   unreached_ = {"b", "c"};
   Run(40ms);
   unreached_ = {};
@@ -95,12 +99,85 @@ TEST_F(LeasePeriodsTest, ALeasePeriodCoversTheSameRangesThroughout) {
   EXPECT_LE(lease_periods_.standing().expiry, cut + kLength);
   Run(1s);
   EXPECT_EQ(lease_periods_.current(), 2);
-  EXPECT_EQ(lease_periods_.unreached(), unreached_);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(2).unreached, unreached_);
+  EXPECT_FALSE(lease_periods_.Lasts(1));
 
   unreached_ = {};
   Run(25ms);
   EXPECT_EQ(lease_periods_.current(), 3);
-  EXPECT_EQ(lease_periods_.unreached(), unreached_);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(3).unreached, unreached_);
+  EXPECT_FALSE(lease_periods_.Lasts(2));
+}
+
+TEST_F(LeasePeriodsTest, NarrowExceptionsRunOutByThemselves) {
+  is_narrow_ = true;
+  unreached_ = {"b", "c"};
+  Run(40ms);
+  unreached_ = {};
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 1);
+  EXPECT_FALSE(lease_periods_.standing().has_exceptions);
+
+  const Instant expiry = lease_periods_.standing().expiry;
+  unreached_ = {"b", "c"};
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 1);
+  EXPECT_TRUE(lease_periods_.standing().has_exceptions);
+  unreached_ = {};
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 2);
+  EXPECT_TRUE(lease_periods_.Lasts(1));
+  EXPECT_EQ(lease_periods_.ExpiryOf(1), lease_periods_.standing().expiry);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(1).expiry, expiry);
+  EXPECT_TRUE(lease_periods_.ExceptionsOf(2).unreached.empty());
+
+  Freeze(1s);
+  Run(1s);
+  EXPECT_EQ(lease_periods_.ExpiryOf(1), expiry);
+}
+
+TEST_F(LeasePeriodsTest, AnOldLeasePeriodHasTheExceptionsOfAllThatFollowedIt) {
+  is_narrow_ = true;
+  const Instant expiry = lease_periods_.standing().expiry;
+  for (int count = 0; count < 300; ++count) {
+    unreached_ = {"b", count == 1 ? "d" : "c"};
+    Run(120ms);
+    unreached_ = {};
+    Run(30ms);
+  }
+  ASSERT_EQ(lease_periods_.current(), 301);
+  EXPECT_EQ(lease_periods_.ExpiryOf(1), lease_periods_.standing().expiry);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(1).expiry, expiry);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(1).unreached, (std::vector<std::string>{"b", "c", "d"}));
+  EXPECT_EQ(lease_periods_.ExceptionsOf(299).unreached, (std::vector<std::string>{"b", "c"}));
+}
+
+TEST_F(LeasePeriodsTest, ExceptionsDateFromLaterOnlyOnceAllNodesAreKnown) {
+  is_narrow_ = true;
+  unreached_ = {"b", "c"};
+  Run(5s);
+  EXPECT_EQ(lease_periods_.current(), 1);
+  informed_at_ = now() - 1s;
+  Run(5s);
+  EXPECT_EQ(lease_periods_.current(), 2);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(2).expiry, informed_at_ + kLength);
+}
+
+TEST_F(LeasePeriodsTest, SignsOfLifeDoOnlyUntilAConnectionWaits) {
+  calls_roll_ = false;
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 1);
+  const Instant opened = now();
+  StallOther(60ms);
+  other_.TurnAt(now());
+  lease_periods_.OnKnock(other_);
+  EXPECT_LE(lease_periods_.standing().expiry, opened + kLength);
+  std::optional<LeasePeriods::Caller> caller(&lease_periods_);
+  Run(1min);
+  EXPECT_EQ(lease_periods_.current(), kNoLeasePeriod);
+  caller.reset();
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 2);
 }
 
 TEST_F(LeasePeriodsTest, AnExpiryIsRememberedUntilThisClockMayHaveStoodStill) {

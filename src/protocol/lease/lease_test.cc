@@ -28,17 +28,23 @@ Descriptor RangeNumber(RangeId id) {
   return {id, {fmt::format("{:04}", id), fmt::format("{:04}", id + 1)}, kMemories};
 }
 
-// From a node of release 0.3.
-struct OldStream final : io::Stream {
-  explicit OldStream(std::unique_ptr<io::Stream> stream) : inner(std::move(stream)) {}
+// It may be from a node of release 0.3.
+struct TappedStream final : io::Stream {
+  TappedStream(std::unique_ptr<io::Stream> stream, bool old, size_t& count)
+      : inner(std::move(stream)), is_old(old), send_count(count) {}
   void Start(Receiver& receiver) override { inner->Start(receiver); }
-  Buffer& Output() override { return inner->Output(); }
+  Buffer& Output() override {
+    ++send_count;
+    return inner->Output();
+  }
   size_t unsent() const override { return inner->unsent(); }
   void Pause(bool paused) override { inner->Pause(paused); }
   bool ever_connected() const override { return inner->ever_connected(); }
-  uint16_t wire_version() const override { return 11; }
+  uint16_t wire_version() const override { return is_old ? 11 : inner->wire_version(); }
 
   std::unique_ptr<io::Stream> inner;
+  bool is_old;
+  size_t& send_count;
 };
 
 class Leases : public testing::Test {
@@ -101,8 +107,8 @@ class Leases : public testing::Test {
           [this] { return level_; });
       for (const Compute& compute : computes_) {
         loop_.listeners[compute.name + memory] = [&](auto stream) {
-          if (compute.is_old) stream = std::make_unique<OldStream>(std::move(stream));
-          lease_monitor.Accept(std::move(stream));
+          lease_monitor.Accept(
+              std::make_unique<TappedStream>(std::move(stream), compute.is_old, send_count_));
         };
       }
     }
@@ -147,6 +153,7 @@ class Leases : public testing::Test {
   rpc::TestLoop loop_;
   std::vector<std::string> memories_ = kMemories;
   size_t survey_count_ = 0;
+  size_t send_count_ = 0;
   uint32_t level_ = kFirstLevel;
   std::map<RangeId, Route> fenced_;
   std::set<std::string> lacking_;  // Memory nodes that hold no range.
@@ -370,6 +377,7 @@ TEST_F(ManyLeases, ASilentZoneFencesNoNodeOfAnother) {
     owner().directory.SetZone(zone[rank], std::to_string(3 * rank / zone.size()));
   }
   zone.resize(zone.size() / 3);
+  const LeasePeriods::Caller caller(&owner().lease_holder->lease_periods());
   loop_.RunFor(1s);
   const LeasePeriod before = owner().lease_holder->lease_periods().current();
   ASSERT_NE(before, kNoLeasePeriod);
@@ -380,18 +388,81 @@ TEST_F(ManyLeases, ASilentZoneFencesNoNodeOfAnother) {
 
 TEST_F(ManyLeases, TwoSilentReplicasOfOneRangeFenceANodeThatOwnsNothing) {
   const LeasePeriods& lease_periods = computes_[1].lease_holder->lease_periods();
+  const LeasePeriods::Caller caller(&lease_periods);
   const LeasePeriod before = lease_periods.current();
   Stall(computes_[1], {"m0", "m1"});
   loop_.RunFor(90ms);
-  const LeasePeriods::Standing standing = lease_periods.standing();
-  EXPECT_TRUE(standing.lease_period != before || standing.expiry <= loop_.now());
+  EXPECT_THAT(lease_periods.ExceptionsOf(before).unreached, testing::ElementsAre("m0", "m1"));
+  EXPECT_LE(lease_periods.ExceptionsOf(before).expiry, loop_.now());
   loop_.RunFor(1s);
-  EXPECT_THAT(lease_periods.unreached(), testing::ElementsAre("m0", "m1"));
   EXPECT_FALSE(lease_periods.MayWrite(loop_.now()));
   loop_.stalled.clear();
   loop_.RunFor(50ms);
-  EXPECT_EQ(lease_periods.current(), before + 2);
+  EXPECT_EQ(lease_periods.current(), before + 1);
   EXPECT_TRUE(lease_periods.MayWrite(loop_.now()));
+}
+
+TEST_F(ManyLeases, ANodeWithoutClientsAlsoKnowsThatItReachesNoRange) {
+  const LeasePeriods& lease_periods = computes_[1].lease_holder->lease_periods();
+  Stall(computes_[1], {"m0", "m1"});
+  loop_.RunFor(3s);
+  EXPECT_FALSE(lease_periods.MayWrite(loop_.now()));
+  loop_.stalled.clear();
+  loop_.RunFor(1s);
+  EXPECT_TRUE(lease_periods.MayWrite(loop_.now()));
+}
+
+class SixLeases : public Leases {
+ protected:
+  SixLeases() : Leases(3) {}
+};
+
+TEST_F(SixLeases, NoTwoStalledNodesBreakALeaseOrSeemAPause) {
+  const LeasePeriods& lease_periods = owner().lease_holder->lease_periods();
+  const uint64_t pause_count = lease_periods.pause_count();
+  for (const std::string& one : memories_) {
+    for (const std::string& other : memories_) {
+      Stall(owner(), {one, other});
+      loop_.RunFor(200ms);
+      loop_.stalled.clear();
+      loop_.RunFor(1s);
+    }
+  }
+  EXPECT_TRUE(lease_periods.Lasts(1));
+  EXPECT_EQ(lease_periods.pause_count(), pause_count);
+}
+
+// Counts the messages that the memory nodes send.
+class CountedLeases : public Leases {
+ public:
+  explicit CountedLeases(size_t memory_count) : Leases(memory_count - kMemories.size()) {}
+  void TestBody() override {}
+
+  size_t SendsInAMinute() {
+    for (int second = 0; second < 70; ++second) {
+      if (second == 10) send_count_ = 0;
+      for (Compute& compute : computes_) compute.directory.isolation().HearEtcd(loop_.now());
+      loop_.RunFor(1s);
+    }
+    EXPECT_EQ(TakenCount(), 0);
+    return send_count_;
+  }
+  bool IsIsolatedWithoutEtcd() {
+    const Isolation& isolation = owner().directory.isolation();
+    bool was_isolated = false;
+    for (int step = 0; step < 200; ++step) {
+      loop_.RunFor(50ms);
+      was_isolated = was_isolated || isolation.HoldsAt(loop_.now());
+    }
+    return was_isolated;
+  }
+};
+
+TEST(LeaseTraffic, DoesNotGrowWithTheMemoryNodesUntilEtcdFallsSilent) {
+  const size_t among_forty = CountedLeases(40).SendsInAMinute();
+  CountedLeases many(200);
+  EXPECT_LT(many.SendsInAMinute(), among_forty * 11 / 10);
+  EXPECT_FALSE(many.IsIsolatedWithoutEtcd());
 }
 
 TEST_F(ManyLeases, WatchersAloneCannotDeposeAnOwner) {

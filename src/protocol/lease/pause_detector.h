@@ -54,6 +54,12 @@ class PauseDetector {
     return false;
   }
 
+  // Afterwards it spans nothing from before now. It still knows the drift.
+  void Reset() {
+    span_ = {};
+    readings_.clear();
+  }
+
   // The latest.
   const Span& span() const { return span_; }
 

@@ -1,14 +1,18 @@
 #include "protocol/lease/roll_call.h"
 
-#include "protocol/topology/votes.h"
+#include <algorithm>
 
 namespace weir::lease {
 namespace {
 
 // As for a commit. It matters while no range is known, or none is in reach.
 constexpr int kAnswerCountMin = 2;
-// Until a node has been silent for so long, a contact waits for it.
-constexpr Duration kPatience = 60ms;
+// Until a node has been silent for so long, a contact waits for it. That is one question, so the
+// other ranges are covered well before the lease runs out.
+constexpr Duration kPatience = 20ms;
+// The same for a node that no known set needs.
+constexpr Duration kOthersPatience = 250ms;
+constexpr size_t kNarrowCountMax = 2;
 
 }  // namespace
 
@@ -22,12 +26,13 @@ bool RollCall::ReplicaSet::CountsAt(Instant asked) const {
          });
 }
 
+template <class Test>
+bool RollCall::ReplicaSet::MostPass(Test test) const {
+  return std::ranges::count_if(members, test, &Member::node) > std::ssize(members) / 2;
+}
+
 bool RollCall::ReplicaSet::HasQuorumAt(Instant asked) const {
-  size_t count = 0;
-  for (const Member& member : members) {
-    if (member.node->second.answered >= asked) count += member.votes;
-  }
-  return count >= needed;
+  return MostPass([asked](const auto* node) { return node->second.answered >= asked; });
 }
 
 template <class Test>
@@ -66,12 +71,10 @@ RollCall::ReplicaSet& RollCall::SetOf(const Members& members) {
   const auto [entry, is_new] = sets_.try_emplace(members);
   ReplicaSet& set = entry->second;
   if (!is_new) return set;
-  const Votes votes = Votes::Presumed(members);
-  set.needed = votes.needed();
   for (const std::string& name : members) {
     Nodes::value_type& node = *nodes_.try_emplace(name).first;
     ++node.second.set_count;
-    set.members.push_back({&node, votes.Of(name)});
+    set.members.push_back({&node});
   }
   return set;
 }
@@ -89,6 +92,20 @@ void RollCall::DropUnusedSets() {
 bool RollCall::HoldsReplicas(const std::string& node) const {
   const auto entry = nodes_.find(node);
   return entry != nodes_.end() && entry->second.set_count > 0;
+}
+
+bool RollCall::IsStrandedWith(const std::set<std::string>& nodes) const {
+  bool knows_any = false;
+  for (const auto& [members, set] : sets_) {
+    if (!set.routed) continue;
+    if (set.MostPass([&](const auto* node) { return nodes.contains(node->first); })) return false;
+    knows_any = true;
+  }
+  return knows_any;
+}
+
+void RollCall::Forget(const std::string& node) {
+  if (!HoldsReplicas(node)) nodes_.erase(node);
 }
 
 void RollCall::OnAsked(const std::string& node, Instant asked) {
@@ -113,7 +130,7 @@ std::optional<Contact> RollCall::OnAnswer(const std::string& node, Instant asked
 std::optional<Contact> RollCall::ContactAt(Instant asked) const {
   const auto has_answered = [asked](const auto& entry) { return entry.second.answered >= asked; };
   if (std::ranges::count_if(nodes_, has_answered) < kAnswerCountMin) return std::nullopt;
-  std::set<std::string_view> unreached;
+  std::set<std::string_view> needed;
   bool knows_any = false;
   bool reaches_any = false;
   for (const auto& [members, set] : sets_) {
@@ -124,10 +141,20 @@ std::optional<Contact> RollCall::ContactAt(Instant asked) const {
     for (const Member& member : set.members) {
       if (has_answered(*member.node)) continue;
       if (!member.node->second.IsSilentAt(asked)) return std::nullopt;
-      unreached.insert(member.node->first);
+      needed.insert(member.node->first);
     }
   }
-  return Contact{asked, {unreached.begin(), unreached.end()}, knows_any && !reaches_any};
+  if (needed.empty()) return Contact{asked};
+  Contact contact{.at = asked,
+                  .stranded = knows_any && !reaches_any,
+                  .is_narrow = needed.size() <= kNarrowCountMax};
+  // A range that is out of reach may be moving to any of the others.
+  for (const auto& [name, node] : nodes_) {
+    const bool is_away =
+        node.answered == Instant::min() || node.owes_since <= asked - kOthersPatience;
+    if (is_away || needed.contains(name)) contact.unreached.push_back(name);
+  }
+  return contact;
 }
 
 }  // namespace weir::lease

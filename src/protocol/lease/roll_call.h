@@ -9,7 +9,8 @@
 namespace weir::lease {
 
 // Turns the memory nodes' answers to a compute node's questions into Contacts. No fixed number of
-// answers would do: any two nodes that are missing may be taking a range's writes elsewhere.
+// answers would do: any two nodes that are missing may be taking a range's writes elsewhere. A
+// quorum is a plain majority here, as a set does not say whether it is in a swap.
 //
 // A route may be out of date, so the sets that the memory nodes name count too. Quorums of
 // successive sets overlap, and each set is applied by a quorum before the next is logged. So a
@@ -29,8 +30,12 @@ class RollCall {
   // For those that the routes have since made up for.
   void ForgetMissedBefore(Instant time);
   bool HoldsReplicas(const std::string& node) const;
+  // Whether some range is known, and none has a quorum among those nodes.
+  bool IsStrandedWith(const std::set<std::string>& nodes) const;
 
   void OnAsked(const std::string& node, Instant asked);
+  // It is gone for good, and no longer counts as unreached unless a set names it.
+  void Forget(const std::string& node);
   // Returns what follows from it, if that is news.
   std::optional<Contact> OnAnswer(const std::string& node, Instant asked);
 
@@ -46,16 +51,16 @@ class RollCall {
 
   struct Member {
     Nodes::value_type* node = nullptr;
-    size_t votes = 0;
     bool names_set = false;
   };
 
   struct ReplicaSet {
     bool CountsAt(Instant asked) const;
+    template <class Test>
+    bool MostPass(Test test) const;
     bool HasQuorumAt(Instant asked) const;
 
     std::vector<Member> members;
-    size_t needed = 0;
     bool routed = false;
     std::optional<Instant> missed_at;
   };

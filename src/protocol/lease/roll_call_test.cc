@@ -24,7 +24,7 @@ class RollCallTest : public testing::Test {
     return result;
   }
   std::string Settle(std::string_view answering) {
-    for (int count = 0; count < 3; ++count) EXPECT_EQ(Round(answering), "no contact");
+    EXPECT_EQ(Round(answering), "no contact");
     return Round(answering);
   }
 
@@ -37,6 +37,21 @@ TEST_F(RollCallTest, AQuorumOfEachRangeIsEnough) { EXPECT_EQ(Round("ace"), ""); 
 TEST_F(RollCallTest, MostNodesAreNot) {
   EXPECT_EQ(Settle("abc"), "de");
   EXPECT_EQ(Round("abcd"), "");
+}
+
+TEST_F(RollCallTest, NoTwoOfFourAreAQuorum) {
+  roll_call_.SetReplicaSets({{"a", "b", "c", "d"}});
+  EXPECT_EQ(Round("abcde"), "");
+  EXPECT_EQ(Settle("abe"), "stranded cd");
+}
+
+TEST_F(RollCallTest, ExceptionsNameTheOtherNodesThatAreLongSilent) {
+  EXPECT_EQ(Round("abcde"), "");
+  EXPECT_EQ(Settle("abc"), "de");
+  roll_call_.SetReplicaSets({{"c", "d", "e"}});
+  EXPECT_EQ(Round("bc"), "stranded de");
+  now_ += 1s;
+  EXPECT_EQ(Round("bc"), "stranded ade");
 }
 
 TEST_F(RollCallTest, TwoNodesMayReachNoRange) { EXPECT_EQ(Settle("ad"), "stranded bce"); }
@@ -66,6 +81,7 @@ TEST_F(RollCallTest, ASetThatOnlyADeadNodeNamesDoesNotCount) {
 
 TEST_F(RollCallTest, AMissedSetCountsUntilAQuorumOfItHasAnswered) {
   roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  roll_call_.OnAnswer("c", now_);
   roll_call_.OnMissed({"b", "d", "e"}, now_);
   EXPECT_EQ(Settle("ab"), "de");
   EXPECT_EQ(Round("abd"), "");
@@ -75,6 +91,7 @@ TEST_F(RollCallTest, AMissedSetCountsUntilAQuorumOfItHasAnswered) {
 
 TEST_F(RollCallTest, OrUntilTheRoutesAreNewer) {
   roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  roll_call_.OnAnswer("c", now_);
   roll_call_.OnMissed({"b", "d", "e"}, now_);
   roll_call_.ForgetMissedBefore(now_);
   EXPECT_EQ(Settle("ab"), "de");

@@ -135,14 +135,18 @@ struct WriteBatch {
 
   // What all its items have in common.
   Write Common() const {
-    return {.client = client, .lease_period = lease_period, .unreached = unreached};
+    return {.client = client,
+            .lease_period = lease_period,
+            .unreached = unreached,
+            .silence = {silence}};
   }
 
   Fixed64 client;
   uint64_t lease_period = 0;
   std::vector<std::string> unreached;
+  std::optional<Silence> silence;
   std::string_view items;
-  WEIR_FIELDS(client, lease_period, unreached, items)
+  WEIR_FIELDS(client, lease_period, unreached, silence, items)
 };
 
 // Lookups in any ranges.

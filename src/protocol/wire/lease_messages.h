@@ -51,10 +51,12 @@ struct Beat {
   static constexpr LeaseMessage kType = LeaseMessage::kBeat;
 
   Pace pace = Pace::kSlow;
-  bool wants_echo = false;
-  bool watch = false;      // Raise the alarm if the next one is overdue.
-  bool reluctant = false;  // Rank this node last among successors.
-  WEIR_FIELDS(pace, wants_echo, watch, reluctant)
+  bool wants_echo = false;  // Only release 0.4 does.
+  bool watch = false;       // Raise the alarm if the next one is overdue.
+  bool reluctant = false;   // Rank this node last among successors.
+  // At the rare pace, how much longer than usual the next may take.
+  Since<14, uint32_t, IfUnknown::kOmit> delay_ms;
+  WEIR_FIELDS(pace, wants_echo, watch, reluctant, delay_ms)
 };
 
 // The lease covers a range that this lane serves or is taking over; with epoch 0, no longer.
@@ -97,8 +99,9 @@ struct Served {
 struct Renewal {
   static constexpr LeaseMessage kType = LeaseMessage::kRenewal;
 
-  Fixed64 asked;  // By the compute node's clock.
-  WEIR_FIELDS(asked)
+  Fixed64 asked;                               // By the compute node's clock.
+  Since<14, bool, IfUnknown::kOmit> is_brief;  // The answer need not name replica sets.
+  WEIR_FIELDS(asked, is_brief)
 };
 
 // The last replica set of a copy that is gone.

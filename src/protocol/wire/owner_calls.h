@@ -72,6 +72,15 @@ using ReadingParty = Since<14, Fixed64, IfUnknown::kOmit>;
 // counts against no write, and waits for none.
 inline constexpr uint64_t kBystander = 1;
 
+// For which a client has missed some memory nodes. The times are by the lane's clock.
+struct Silence {
+  Fixed64 began;
+  Fixed64 due;
+  WEIR_FIELDS(began, due)
+
+  bool operator==(const Silence&) const = default;
+};
+
 // One attempt at a write. All attempts of a write carry the same client and number; it is applied
 // at most once, and each attempt that finds it applied gets the first result.
 //
@@ -111,14 +120,17 @@ struct Write {
   uint64_t deadline = 0;
   // Its lease period or its right has ended. Unless an earlier attempt was logged, a refusal is.
   bool withdrawn = false;
-  // The lease period covers no range whose replicas have no quorum without these memory nodes.
+  // The memory nodes that the client has missed in that lease period, or since.
   std::vector<std::string> unreached;
   Since<14, uint64_t, IfUnknown::kOmit> overdue_us;
   // If it is overtaken, it will be sent again at once with a later due time. The owner may keep
   // other parties off its keys until then.
   Since<14, bool, IfUnknown::kOmit> insists;
+  // Goes with `unreached`. If the range has had no quorum without those at any time since this
+  // began, the write is due when it says. A lane of wire version 13 refuses it while it has none.
+  Since<14, std::optional<Silence>, IfUnknown::kOmit> silence;
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn, unreached, overdue_us, insists)
+              lease_period, deadline, withdrawn, unreached, overdue_us, insists, silence)
 };
 
 // Reads the lane's clock. Only a lane of wire version 13 heeds the fields, and moves the deadline
@@ -150,7 +162,10 @@ struct Vouch {
     Fixed64 answered;
     std::vector<std::string> unreached;
     bool stranded = false;
-    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded)
+    // These two only go with `unreached`.
+    Since<14, bool, IfUnknown::kOmit> is_narrow;
+    Since<14, std::optional<Fixed64>, IfUnknown::kOmit> informed;  // By the lane's clock.
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, is_narrow, informed)
   };
 
   bool at_once = false;  // A recent contact will do.

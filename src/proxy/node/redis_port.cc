@@ -79,9 +79,10 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
 }
 
 absl::Status RedisPort::Open() {
-  auto listener =
-      io::Listener::OpenPlain(door_, address_.ToString(), [this] { return Direct(); },
-                              {credentials_, kTlsDemand, io::CallerKind::kClient, kNoRoom});
+  const auto on_knock = [this] { lanes_.front().origin->lease_periods.OnKnock(door_); };
+  auto listener = io::Listener::OpenPlain(
+      door_, address_.ToString(), [this] { return Direct(); },
+      {credentials_, kTlsDemand, io::CallerKind::kClient, kNoRoom, on_knock});
   WEIR_TRY(Blame("--resp", listener.status()));
   listener_ = *std::move(listener);
   reservation_ = io::FileDescriptor();

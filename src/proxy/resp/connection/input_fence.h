@@ -61,6 +61,7 @@ class InputFence {
 
   io::Loop& loop_;
   const lease::LeasePeriods* const lease_periods_;
+  const lease::LeasePeriods::Caller caller_{lease_periods_};
   const lease::Progress& progress_;
   io::Stream& stream_;
   Task on_moved_;

@@ -56,12 +56,66 @@ class Stage {
     }
   }
   // The witness then knows that it misses the range.
-  void MissTwoCopies(Duration length) {
-    for (const size_t index : {1, 2}) {
+  void MissTwoCopies(Duration length, std::array<size_t, 2> indexes = {1, 2}) {
+    for (const size_t index : indexes) {
       scene_.CutOff(scene_.compute(1), scene_.memory(index), length);
       scene_.CutOff(scene_.memory(index), scene_.compute(1), length);
     }
     scene_.Pass(500ms);
+  }
+  // It has the keys above the test's.
+  void AddARange(const Names& replicas = kFirstSet) {
+    const RangeId id = scene_.Call(wire::Split{"u"}).value().range.id;
+    scene_.Pass(100ms);
+    ASSERT_TRUE(scene_.Call(wire::Reconfigure{id, kFirstSet, replicas}));
+    scene_.Pass(2s);
+  }
+  void ChangeReplicas(const Names& replicas) {
+    ASSERT_TRUE(scene_.Call(wire::Reconfigure{1, kFirstSet, replicas}));
+    scene_.Pass(300ms);
+  }
+  // A swap is cut short and then ended, and so is the next step. That leaves four equal votes.
+  void LeaveFourMembers() {
+    const auto change_until_four = [&](const Names& replicas, bool swapping) {
+      const auto holding = [&] { return Holding::Of(*scene_.memory(1).service()->Find(1)); };
+      scene_.BeginCall(wire::Reconfigure{1, holding().set, replicas},
+                       [](const auto& /*result*/) {});
+      for (const Duration end = scene_.now() + 1s;
+           holding().set.size() != 4 || holding().swapping != swapping; scene_.Pass(5us)) {
+        ASSERT_LT(scene_.now(), end);
+      }
+      RestartTheOwner();
+      ASSERT_EQ(holding().set.size(), 4);
+      ASSERT_EQ(holding().swapping, swapping);
+    };
+    change_until_four({"memory-0", "memory-1", "memory-3"}, /*swapping=*/true);
+    change_until_four({"memory-1", "memory-2", "memory-3"}, /*swapping=*/false);
+  }
+  void RestartTheOwner() {
+    scene_.RestartComputeAndClient();
+    ASSERT_TRUE(scene_.Take(scene_.first));
+    scene_.Pass(1s);
+  }
+  void Freeze(std::initializer_list<size_t> indexes, Duration length) {
+    for (const size_t index : indexes) scene_.Freeze(index, 0ns, length);
+  }
+  void Pass(Duration time) { scene_.Pass(time); }
+  void HearEtcd() {
+    const auto& loop = dynamic_cast<const Loop&>(*scene_.compute(1).process()->threads().front());
+    scene_.compute(1).directory()->isolation().HearEtcd(loop.now());
+  }
+
+  // The network holds what the client sends from now on.
+  void HoldTheClientsBytes() { held_in_ = front_end_.origin().lease_periods.current(); }
+  // The port then reads it as any input: as new, unless the lease period is no longer the same.
+  Status::Code WriteBehindAnother() {
+    scene_.Put("trip", "completed");
+    Send("started");
+    scene_.Pass(20ms);
+    for (const Duration end = scene_.now() + 10s; !outcome_ && scene_.now() < end;)
+      scene_.Pass(1ms);
+    EXPECT_EQ(scene_.Get("trip"), outcome_ == Status::Code::kOk ? "started" : "completed");
+    return outcome_.value();
   }
   void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
 
@@ -143,6 +197,7 @@ class Stage {
  private:
   void Send(std::string_view value) {
     front_end_.Stamp();
+    if (held_in_) front_end_.origin().birth.lease_period = *std::exchange(held_in_, {});
     outcome_.reset();
     lane_.Post([this, value] {
       router_->Put("trip", value, [this](Status status) { outcome_ = status.code; });
@@ -158,6 +213,7 @@ class Stage {
   std::unique_ptr<Store> router_ =
       client::MakeRouter(lane_, {"compute-0"}, client::Shedding::kOff, &front_end_.origin());
   std::optional<Status::Code> outcome_;
+  std::optional<lease::LeasePeriod> held_in_;
 };
 
 using AbandonedWrites = Scenario;
@@ -230,6 +286,70 @@ TEST_F(AbandonedWrites, NoneLandsWhenAMoveBringsItsRangeBackInReach) {
   stage.CutOffTheOwnerAlone(1500ms);
   stage.MoveACopyAfter(500ms);
   stage.AbandonAWrite();
+}
+
+// The second range keeps the port's exceptions the same.
+TEST_F(AbandonedWrites, NoneThatTheNetworkHeldLandsOnARangeThatHasMovedBackInReach) {
+  for (const bool changes_owner : {false, true}) {
+    Stage stage;
+    stage.AddARange();
+    stage.MissTwoCopies(20s);
+    stage.HoldTheClientsBytes();
+    stage.ChangeReplicas({"memory-0", "memory-1", "memory-3"});
+    if (changes_owner) stage.RestartTheOwner();
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+  }
+}
+
+TEST_F(AbandonedWrites, NorOnOneOfFourMembersOfWhichThePortMissesTwo) {
+  for (const std::array<size_t, 2> missed : {std::array<size_t, 2>{2, 3}, {0, 3}}) {
+    Stage stage;
+    stage.LeaveFourMembers();
+    stage.HoldTheClientsBytes();
+    stage.MissTwoCopies(700ms, missed);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+  }
+}
+
+TEST_F(AbandonedWrites, NorOnOneThatHasMovedSinceItsCopiesReturned) {
+  Stage stage;
+  stage.HoldTheClientsBytes();
+  stage.MissTwoCopies(500ms);
+  stage.Pass(2s);
+  stage.ChangeReplicas({"memory-0", "memory-3", "memory-4"});
+  EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+}
+
+TEST_F(AbandonedWrites, ARangeThatHasMovedBackInReachSoonTakesNewWrites) {
+  Stage stage;
+  stage.AddARange();
+  stage.MissTwoCopies(20s);
+  stage.ChangeReplicas({"memory-0", "memory-1", "memory-3"});
+  stage.HearEtcd();
+  stage.Pass(200ms);
+  EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kOk);
+}
+
+TEST_F(AbandonedWrites, TwoStalledNodesRefuseNoWriteToAnotherRange) {
+  for (Duration delay = 0ms; delay < 500ms; delay += 35ms) {
+    SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
+    Stage stage;
+    stage.AddARange({"memory-2", "memory-3", "memory-4"});
+    stage.HoldTheClientsBytes();
+    stage.Freeze({3, 4}, 300ms);
+    stage.Pass(delay);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kOk);
+  }
+}
+
+// That looks like a partition, and the client may use the key once it has healed.
+TEST_F(AbandonedWrites, ThreeSilentNodesFenceThePortForAllRanges) {
+  Stage stage;
+  stage.AddARange({"memory-2", "memory-3", "memory-4"});
+  stage.HoldTheClientsBytes();
+  stage.Freeze({2, 3, 4}, 300ms);
+  stage.Pass(1s);
+  EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <optional>
+
+#include "compute/owner/replication/replicator.h"
+
+namespace weir::owner {
+
+// For a write whose port has missed some memory nodes. If that may have kept the port from the
+// range's quorum at any time since, this returns the write with the due time of that silence.
+// Only the owner can tell, as only the log knows the range's members and their votes.
+std::optional<wire::Write> DatedBySilence(const wire::Write& write, const Replicator& log,
+                                          Lane& lane);
+
+}  // namespace weir::owner
