@@ -56,3 +56,31 @@ The owners' lanes and the proxies were busy, so they must be given less to do. T
 ## After batches, witnesses and lanes in phase: c4a65802
 
 The questions: do the gains that one machine shows for batches, witnesses, patient standbys and lanes in phase survive real packets, and how many lanes should a node of 8 cores have?
+
+Each column is one run, on other machines than above. No answer was wrong. Two compute machines are missing from the last three columns' counts, as their samples were not fetched.
+
+| | The limit | C++ client, two lanes by default | `--lanes 4` | Half the nodes at a shorter period | Redis protocol |
+| --- | --- | --- | --- | --- | --- |
+| Loading: the load machines were done after, s | 11 | 29.9 / 30.6 / 30.6 | 24.6 / 24.7 / 24.7 | 26.4 / 26.4 / 26.4 | 23.0 / 25.7 / 25.7 |
+| Writes carried, a second | 1.80M | All | All | All | 1.76M |
+| A write: median; slowest 1%, ms | 13 and 14; 51 and 54 | 25; 96 | 27; 141 | 23; 103 | 122; refused |
+| A lookup: median; slowest 1%, ms | 13 and 14; 67 and 72 | 21; 95 | 24; 145 | 20; 104 | 122; refused |
+| Writes missed | 1.3% and 1.0% | **6.0%** | 11.8% | 5.2% | **94%** |
+| Writes refused | | None | None | None | 1.5% |
+| Mean wait inside the owner: a write; a lookup, ms | | 16; 11 | 16; 13 | 15; 12 | 17; 10 |
+| Nodes' CPU for a write with its lookup, µs | 4.3 | 24 | 29 | 24 | 27 |
+| Compute node: the first lane computes or sends | 0.15 / 0.19 / 0.21 | 0.41 / 0.47 / 0.57 | 0.28 / 0.37 / 0.38 | 0.42 / 0.50 / 0.52 | 0.50 / 0.63 / 0.68 |
+| Its packets out, thousands a second | 12.8 | 17.3 | 19.9 | 17.5 | 16.3 |
+| Its bytes out, MB a second | 140 | 170 | 166 | 167 | 149 |
+| Memory node: Weir's cores | 0.22 / 0.24 / 0.25 | 0.65 / 0.75 / 0.77 | 0.74 / 0.81 / 0.89 | 0.65 / 0.73 / 0.85 | 0.66 / 0.76 / 0.80 |
+| Ranges | | 240 | 384 | 192 | 131 |
+| Ranges that failed over from live nodes, a second | | 15 | 20 | 11 | 1.7 |
+| Marks that were asked of etcd, a second; before, 480 | | 34 | 73 | 50 | 15 |
+
+Lanes are no longer the limit, and etcd is off the path. Now the machines mostly wait.
+
+- A request waits 0.9 ms to be read and 2 to 2.6 ms to be sent, each time that it crosses the owner. That is 7 of the 11 ms by which the median exceeds the model's.
+- The last ones were behind take-overs. One or two times a second a standby still took all the ranges of a live node, for 54 ms each, and the planner gave them back.
+- The planner emptied four nodes, mostly ones whose host took away 0.5 to 2 cores. The others then sent a fifth more bytes than the model's.
+- More lanes made more ranges, and so more packets, flushes and take-overs.
+- A proxy's two lanes were 75% to 93% busy, and its frames held under four items. Replies leave in order, so one slow owner held up every pipeline.
