@@ -26,8 +26,36 @@ Nobody knows how long a silence will last. If the standby waits for as long as t
 | The standby's own last take-overs | It learns only from the false alarms that it should avoid, and one closed range spoils it. |
 | **Four of the owner's usual round trips to its memory nodes** | Built. A take-over has two, the first commit one, and the clients' resends one. The owner puts it in its beats, so standbys of 0.4.1 follow it too. |
 
-The patience stays between 15 and 60 ms, before a busy standby adds to it. It is still 15 ms up to round trips of 3.75 ms. A lane counts its own stalls for the planner by the same measure.
+It is still 15 ms up to round trips of 3.75 ms, before a busy standby adds to it. A lane counts its own stalls for the planner by the same measure.
 
 A beat now counts as late once it has used two thirds of the present patience. Before, it had to be late enough for an alarm, so the patience grew only by false alarms.
 
-`WaitsForAsLongAsATakeOverWouldTake` and `GrowsPatientBeforeLateBeatsRaiseAnAlarm` are the scenarios.
+## That was not enough
+
+The next run on 60 machines had round trips of 10.8 ms, and so a patience of about 43. Suspicions fell to 15 a second, but standbys still took 14.5 ranges a second, for 54 ms each, and the planner made 17 moves.
+By node, the two counts had nothing in common: one standby had 7 suspicions and took 45 ranges, and another had 21 and took 2. So most of those ranges were probably stuck, and their owners not silent. No machine stalled for over 21 ms.
+
+My rule had counted one take-over, and only the longest wait. But the aim is to have no write over 50 ms. Where a take-over fits into that, it costs nothing, and neither does the way back. Where it does not, the writes that waited are late anyway,
+and each of the two moves makes more of them late. So once the wait and the take-over together exceed 50 ms, the patience grows by four times the excess.
+
+| Round trip, ms | Up to 3.75 | 6.25 | 8 | 10 | From 12.5 |
+| --- | --- | --- | --- | --- | --- |
+| Patience, ms | 15 | 25 | 88 | 160 | 250 |
+
+The factor is a judgement. The limit outlasts TCP's least time to resend a packet. A node that is silent on all its paths still loses its ranges to the leases after 100 ms.
+
+## Idle ranges
+
+Sixty processes with 3,000 ranges and no client failed over 267 times a second, on a machine that was 42% busy. A standby that took a range began to beat itself, for all its 150 ranges. One late beat then moved those, and the planner moved them back.
+
+| Option | Verdict |
+| --- | --- |
+| Cover only ranges that have had requests | The first write to any other would wait for the lease, or for good if only the lane hangs. |
+| A budget of moves for each standby | It could not tell which ranges have writes waiting. |
+| Take every range only when a request comes | One rule, but busy ranges would pay one more round trip. |
+| **Take busy ranges at once, and offer the others** | Built |
+
+An offer is the same news that clients get of a take-over, so they send their waiting requests to the standby. It then takes that range, if its owner is still silent. Otherwise it sends them back, which costs each client two round trips once.
+A take-over no longer makes a lane beat.
+
+`Standby` and `IdleRange` are the scenarios.

@@ -137,7 +137,7 @@ void OwnerWatch::Look(Owner& owner) {
 void OwnerWatch::AwaitRequests(Owner& owner) {
   if (owner.offered.empty()) return;
   const Instant now = lane_.loop.ExactNow();
-  const Duration wait = kPatiencesUntilIdleAreTaken * owner.least_patience;
+  const Duration wait = kPatiencesUntilIdleAreTaken * lane_.options.standby_patience;
   if (now < *owner.heard_at + wait || now > owner.look_due + owner.least_patience)
     return LookAt(owner, std::max(*owner.heard_at + wait, now + owner.least_patience));
   for (const auto& [id, cause] : std::exchange(owner.offered, {})) {

@@ -15,14 +15,25 @@ constexpr uint32_t kProbationBeats = 32;
 constexpr Duration kHomeLifetime = 30s;
 constexpr Duration kIdleAfter = 3s;
 constexpr size_t kRetryBytesMax = 2 * kMiB;
-// A take-over and the clients' resends take about so many round trips. A shorter wait for the owner
-// would cost more in false alarms than it could save. See journal/patient-standbys.md.
+// A take-over and the clients' resends take about so many round trips.
 constexpr int kRoundTripsPerTakeOver = 4;
-// Beyond that, the leases are quicker.
-constexpr int kPatienceFactorMax = 4;
+// A write that waits for longer is late.
+constexpr Duration kWaitMax = 50ms;
+constexpr int kPatiencePerLateness = 4;
+// It outlasts one lost packet.
+constexpr Duration kPatienceMax = 250ms;
 constexpr size_t kStallCountMax = 64;
 // After an Attend has failed, as each does at a node of release 0.3.
 constexpr Duration kAttendancePause = 250ms;
+
+// A shorter wait than a take-over's would cost more in false alarms than it could save. Where the
+// two together are too long, a take-over hides no stall, and it and the way back make writes late by
+// themselves. See journal/patient-standbys.md.
+Duration PatienceFor(Duration round_trip) {
+  const Duration take_over = kRoundTripsPerTakeOver * round_trip;
+  const Duration lateness = std::max(2 * take_over - kWaitMax, Duration());
+  return std::min(take_over + kPatiencePerLateness * lateness, kPatienceMax);
+}
 
 }  // namespace
 
@@ -239,9 +250,7 @@ void Standbys::SetAnswers(Standby& standby, bool answers) {
 
 void Standbys::Review() {
   review_timer_.After(kReviewPeriod);
-  const Duration least = lane_.options.standby_patience;
-  patience_ = std::clamp(kRoundTripsPerTakeOver * MedianRoundTrip(lane_), least,
-                         kPatienceFactorMax * least);
+  patience_ = std::max(PatienceFor(MedianRoundTrip(lane_)), lane_.options.standby_patience);
   std::vector<LaneId> chosen;
   if (!dismissed_) chosen = ChooseStandbys(lane_.options.lane_id, lane_.directory.Roster());
   // Closing its connection relieves a standby.

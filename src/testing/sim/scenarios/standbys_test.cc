@@ -38,6 +38,15 @@ class Standby : public Scenario, public testing::WithParamInterface<size_t> {
     for (Thread* thread : node.process()->threads()) thread->StallUntil(scene_.now() + length);
   }
 
+  void SetRoundTrip(Duration time) {
+    for (size_t compute = 0; compute < GetParam(); ++compute) {
+      for (const size_t memory : {0, 1, 2}) {
+        scene_.network().SetLag(scene_.compute(compute).host(), scene_.memory(memory).host(), time);
+      }
+    }
+    WriteFor(10s);
+  }
+
   Route route() { return *scene_.compute().directory()->Find("x"); }
   ComputeNode& owner() { return scene_.compute(route().owner.node.back() - '0'); }
   Epoch TakeoverCount() { return route().epoch - scene_.first.epoch; }
@@ -123,17 +132,24 @@ TEST_P(Standby, TakesOverOnlyAfterALongerStallIfItIsBusy) {
 }
 
 TEST_P(Standby, WaitsForAsLongAsATakeOverWouldTake) {
-  for (size_t compute = 0; compute < GetParam(); ++compute) {
-    for (const size_t memory : {0, 1, 2}) {
-      scene_.network().SetLag(scene_.compute(compute).host(), scene_.memory(memory).host(), 10ms);
-    }
-  }
-  WriteFor(10s);
-  Stall(owner(), 30ms);
+  SetRoundTrip(5500us);
+  Stall(owner(), 16ms);
   WriteFor(5s);
   EXPECT_EQ(TakeoverCount(), 0);
   Stall(owner(), 300ms);
-  EXPECT_LT(WriteFor(1s) / 1ms, 100);
+  EXPECT_LT(WriteFor(1s) / 1ms, 50);
+  EXPECT_EQ(TakeoverCount(), 1);
+}
+
+TEST_P(Standby, WaitsFarLongerWhereATakeOverWouldHideNothing) {
+  SetRoundTrip(10ms);
+  Stall(owner(), 100ms);
+  WriteFor(5s);
+  for (const size_t index : {0, 1}) scene_.CutOff(owner(), scene_.memory(index), 100ms);
+  WriteFor(5s);
+  EXPECT_EQ(TakeoverCount(), 0);
+  Stall(owner(), 1s);
+  EXPECT_LT(WriteFor(2s) / 1ms, 250);
   EXPECT_EQ(TakeoverCount(), 1);
 }
 
