@@ -17,6 +17,9 @@ constexpr Duration kSpacingMax = 250ms;
 // A witness that is later may be dead, and requests must not wait for it.
 constexpr Duration kRegularsPatience = 10ms;
 constexpr Duration kOverdueAfter = kRegularsPatience / 2;
+// A busy lane always has a request that waits, so its questions would follow each other at once. An
+// idle one may have a lone client, which each wait slows.
+constexpr Duration kBusyLanesSpacing = 3ms;
 constexpr size_t kEndedCountMax = 256;
 // Longer than a handshake may take, after which the connection is a Caller.
 constexpr Duration kNeedLength = 15s;
@@ -120,7 +123,8 @@ LeasePeriods::Standing LeasePeriods::standing() const {
 }
 
 void LeasePeriods::AfterConfirming(Instant time, io::Loop& loop, Task then) {
-  loop_.Post([this, waiter = Waiter{time, &loop, std::move(then)}]() mutable {
+  const auto patience = duration_cast<Duration>(kBusyLanesSpacing * loop.busy_share());
+  loop_.Post([this, waiter = Waiter{time, &loop, std::move(then), patience}]() mutable {
     waiters_.push_back(std::move(waiter));
     ServeWaiters();
   });
@@ -133,7 +137,10 @@ void LeasePeriods::ServeWaiters() {
     if (is_due(waiter)) waiter.loop->Post(std::move(waiter.then));
   }
   std::erase_if(waiters_, is_due);
-  if (!waiters_.empty() && asked_at_ <= confirmed()) AskNow(Urgency::kHastened);
+  if (waiters_.empty() || asked_at_ > confirmed()) return;
+  const Instant due =
+      asked_at_ + std::ranges::min_element(waiters_, {}, &Waiter::patience)->patience;
+  due <= loop_.now() ? AskNow(Urgency::kHastened) : haste_timer_.At(due);
 }
 
 void LeasePeriods::AskNow(Urgency urgency) {

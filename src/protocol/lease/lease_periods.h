@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/prefetch.h"
 #include "protocol/lease/contact.h"
 #include "protocol/lease/pause_detector.h"
 #include "protocol/lease/progress.h"
@@ -143,7 +144,7 @@ class LeasePeriods {
   // Up to then, every pause that stopped this clock has been counted.
   Instant confirmed() const { return confirmed_; }
   uint64_t pause_count() const { return pause_count_; }
-  // Runs `then` on that loop once confirmed() is past `time`.
+  // Runs `then` on that loop once confirmed() is past `time`. Only on that loop.
   void AfterConfirming(Instant time, io::Loop& loop, Task then);
 
  private:
@@ -151,6 +152,7 @@ class LeasePeriods {
     Instant time;
     io::Loop* loop;
     Task then;
+    Duration patience;  // Its question may wait for so long after the last.
   };
 
   struct Ended {
@@ -201,6 +203,7 @@ class LeasePeriods {
                               Confirm();
                             }};
   std::vector<Waiter> waiters_;
+  io::Timer haste_timer_{loop_, [this] { ServeWaiters(); }};
   io::Timer timer_;
   const Instant started_;
   Instant logged_end_ = Instant::min();
@@ -212,15 +215,17 @@ class LeasePeriods {
   std::atomic<Instant> began_{};
   std::atomic<Instant> ended_at_ = Instant::min();
   std::atomic<Instant> contact_at_{};
-  std::atomic<Instant> confirmed_{};
-  std::atomic<uint64_t> pause_count_ = 0;
   std::atomic<bool> has_exceptions_ = false;
   std::atomic<Instant> stranded_from_ = Instant::max();
   std::atomic<Instant> needed_until_ = Instant::min();
   mutable std::atomic<size_t> caller_count_ = 0;
   std::atomic<Instant> door_stalled_until_ = Instant::min();
-  mutable std::mutex mutex_;  // Guards the rest, and each change of the lease period or its expiry.
-  Exceptions exceptions_;     // Of the latest lease period. Only the loop changes them.
+  // Lanes read these for every write.
+  alignas(kCacheLineSize) std::atomic<Instant> confirmed_{};
+  alignas(kCacheLineSize) std::atomic<uint64_t> pause_count_ = 0;
+  alignas(kCacheLineSize) mutable std::mutex
+      mutex_;              // Guards the rest, and each change of the lease period or its expiry.
+  Exceptions exceptions_;  // Of the latest lease period. Only the loop changes them.
   bool are_wide_ = false;
   Instant sign_of_life_at_ = Instant::min();  // The last that did for a contact.
   std::deque<Ended> ended_;                   // The latest, in order.

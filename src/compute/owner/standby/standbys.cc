@@ -27,8 +27,8 @@ constexpr size_t kStallCountMax = 64;
 constexpr Duration kAttendancePause = 250ms;
 
 // A shorter wait than a take-over's would cost more in false alarms than it could save. Where the
-// two together are too long, a take-over hides no stall, and it and the way back make writes late by
-// themselves. See journal/patient-standbys.md.
+// two together are too long, a take-over hides no stall, and it and the way back make writes late
+// by themselves. See journal/patient-standbys.md.
 Duration PatienceFor(Duration round_trip) {
   const Duration take_over = kRoundTripsPerTakeOver * round_trip;
   const Duration lateness = std::max(2 * take_over - kWaitMax, Duration());
