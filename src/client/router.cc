@@ -14,6 +14,7 @@ namespace {
 
 // Keeps a caller that retries at once from spinning.
 constexpr Duration kSheddingDelay = 5ms;
+constexpr Status kNoAddress{Status::Code::kInvalid, "the client was given no node's address"};
 
 Status ValidateKey(std::string_view key) {
   return key.size() > kKeySizeMax ? wire::kLongKey : Status{};
@@ -104,14 +105,16 @@ class LoopRouter final : public Router {
   void Write(std::span<const Operation> steps, Completion& to, uint64_t tag) override {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
-    const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");
-    if (status.ok()) return writes_.Start(steps, {*allowance_, size}, to, tag);
-    AnswerLater([&to, tag, status] { to.OnWritten(tag, status, {}); });
+    const Status* refusal = validity.ok() ? RefusalOfCall(size, steps.front().key) : &validity;
+    if (refusal == nullptr) return writes_.Start(steps, {*allowance_, size}, to, tag);
+    AnswerLater([&to, tag, status = *refusal] { to.OnWritten(tag, status, {}); });
   }
 
   void Read(std::string_view key, bool presence_only, Completion& to, uint64_t tag) override {
-    const Status status = AdmitCall(ValidateKey(key), key.size(), key);
-    if (!status.ok()) return AnswerLater([&to, tag, status] { to.OnRead(tag, status, {}, {}); });
+    if (const Status* refusal =
+            key.size() > kKeySizeMax ? &wire::kLongKey : RefusalOfCall(key.size(), key)) {
+      return AnswerLater([&to, tag, status = *refusal] { to.OnRead(tag, status, {}, {}); });
+    }
     static_assert(Reads::IsSmall<wire::Get, LookupEnd>());
     reads_.Ask(key, wire::Get{.presence_only = presence_only, .party = reads_.party()},
                LookupEnd{{*allowance_, key.size()}, to, tag});
@@ -227,19 +230,24 @@ class LoopRouter final : public Router {
 
   Status Admit(Status validity, size_t size) const {
     if (!validity.ok()) return validity;
-    if (!has_addresses_) return {Status::Code::kInvalid, "the client was given no node's address"};
-    return allowance_->HasRoom(size) ? Status{} : Allowance::kExhausted;
+    const Status* refusal = RefusalOf(size);
+    return refusal != nullptr ? *refusal : Status{};
+  }
+
+  // Null if there is none. Copying a status that was just made would wait for all earlier stores.
+  const Status* RefusalOf(size_t size) const {
+    if (!has_addresses_) return &kNoAddress;
+    return allowance_->HasRoom(size) ? nullptr : &Allowance::kExhausted;
   }
 
   // For an operation that is one call to the key's owner.
-  Status AdmitCall(Status validity, size_t size, std::string_view key) {
-    const Status status = Admit(validity, size);
-    if (!status.ok()) return status;
+  const Status* RefusalOfCall(size_t size, std::string_view key) {
+    if (const Status* refusal = RefusalOf(size)) return refusal;
     // A lane that is behind would soon take all the room, and so stop the calls to others.
-    if (!allowance_->HasSpareRoom(size) && dispatcher_.IsBehind(key)) return Allowance::kExhausted;
-    if (!dispatcher_.Sheds(key, answers_.size())) return status;
+    if (!allowance_->HasSpareRoom(size) && dispatcher_.IsBehind(key)) return &Allowance::kExhausted;
+    if (!dispatcher_.Sheds(key, answers_.size())) return nullptr;
     answer_delay_ = kSheddingDelay;
-    return ToStatus(rpc::Code::kOverloaded, {});
+    return &kOverloaded;
   }
 
   template <class Callback>

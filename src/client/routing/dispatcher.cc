@@ -290,7 +290,7 @@ Status ToStatus(Code code, std::string_view detail) {
     case Code::kDamaged:
       return {Status::Code::kDamaged, detail};
     case Code::kOverloaded:
-      return {Status::Code::kBusy, "the key's owner is overloaded"};
+      return kOverloaded;
     default:
       return {Status::Code::kBusy, detail.empty() ? "the key's owner is busy" : detail};
   }

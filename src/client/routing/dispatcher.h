@@ -12,6 +12,7 @@
 #include "client/routing/locator.h"
 #include "client/routing/pending_call.h"
 #include "client/routing/send_queue.h"
+#include "common/base/prefetch.h"
 #include "protocol/wire/batches.h"
 #include "weir/types.h"
 
@@ -76,8 +77,11 @@ class Dispatcher {
   rpc::Caller::CallId SendBatch(Frame& frame, Batch batch, ItemOf item_of) {
     auto& items = std::get<wire::ItemWriter<typename Batch::Item>>(item_writers_);
     items.Clear();
-    for (PendingCall* pending_call : frame.calls)
-      items.Add(item_of(*static_cast<Call*>(pending_call)));
+    for (size_t index = 0; index < frame.count; ++index) {
+      // In a long turn, the first have left the cache again.
+      if (index + 2 < frame.count) Prefetch(frame.calls[index + 2], sizeof(Call));
+      items.Add(item_of(*static_cast<Call*>(frame.calls[index])));
+    }
     batch.items = items.bytes();
     return frame.lane->link.caller().Call(
         batch, [this, &frame](const auto& result) { OnAnswers(frame, result); }, &frame,
@@ -170,6 +174,8 @@ class Dispatcher {
   io::Timer held_timer_;
   io::Deferred close_all_;
 };
+
+inline constexpr Status kOverloaded{Status::Code::kBusy, "the key's owner is overloaded"};
 
 // What a caller is told about a call that had no effect.
 Status ToStatus(rpc::Code code, std::string_view detail);

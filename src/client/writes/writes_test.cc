@@ -282,9 +282,11 @@ void Disturb(TestCluster& cluster, const std::string& key) {
 
 TEST(WritesUnderRandomFaults, ApplyAtMostOnceInOrderAndAsReported) {
   std::map<Status::Code, int> totals;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     TestCluster cluster(seed);
+    const bool has_old_lanes = seed >= 300;
+    if (has_old_lanes) cluster.loop.wire_version = wire::kFirstVersionWithBatches - 1;
     cluster.lenient = seed % 2 == 1;
     cluster.script = [&](const Call& call) { Misbehave(cluster, call); };
     std::vector<const TestCluster::Answer*> answers;
@@ -306,7 +308,7 @@ TEST(WritesUnderRandomFaults, ApplyAtMostOnceInOrderAndAsReported) {
     }
     for (size_t i = 0; i < answers.size(); ++i) {
       ASSERT_TRUE(answers[i]->code);
-      ++totals[*answers[i]->code];
+      if (!has_old_lanes) ++totals[*answers[i]->code];
       ASSERT_TRUE(answers[i]->code == kUnknown || (answers[i]->code == kOk) == landed.contains(i));
     }
   }
