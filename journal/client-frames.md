@@ -73,13 +73,13 @@ Each further lane costs a send a tick, so the default stays.
 
 ## A lane that is behind
 
-All calls share one allowance. A lane that answers nothing filled it in about a second at full rate, and calls to healthy lanes were then refused.
+All calls share one allowance. A lane that answers nothing would fill it in about two seconds at a thread's full rate, and calls to healthy lanes would then be refused.
 Now the last eighth is only for lanes that are in reach and under 100 ms behind.
 
 ## Wrong guesses
 
 - Huge pages for the client's heap gave nothing: 1.44 and 1.50 without, 1.43 and 1.49 with.
-- Prefetching sixteen whole calls at once, and then answering them, left the misses in the profile. The processor drops prefetches beyond about 50 lines. A steady distance of six works.
+- Prefetching sixteen whole calls at once, and then answering them, was no better than a steady distance of six: 2.3% of the profile against 1.9%.
 - The search among ranges was written without branches, and Clang compiled it to branches.
 
 ## What stands in the way

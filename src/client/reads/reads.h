@@ -160,7 +160,8 @@ class Reads {
       }
       dispatcher.Finish(*this);
       if constexpr (kIsLookup) {
-        if (result.ok() && !request_.presence_only) reads_.NoteValue(result.reply.value.value_or(""));
+        if (result.ok() && !request_.presence_only)
+          reads_.NoteValue(result.reply.value.value_or(""));
       }
       if constexpr (std::is_same_v<Request, wire::Unpin>) {
         // The attempt in doubt may be what removed the pin.

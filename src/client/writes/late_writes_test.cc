@@ -160,6 +160,22 @@ TEST_F(LateWrites, AnOwnerOfTheLastReleaseGetsOnlyThoseOfTheCurrentLeasePeriod) 
   EXPECT_EQ(data["k"], "slow");
 }
 
+// A call on a connection that is still being made has only the fields of the last release.
+TEST_F(LateWrites, ThoseWhoseConnectionBreaksBeforeTheyLeaveDoNotSeemInTime) {
+  loop.RunFor(2 * kLength);
+  origin.birth = {loop.now() - kLength - 50ms, lease.current()};
+  std::vector<Instant> dues;
+  script = [&](const Call& call) {
+    if (call.type == kWrite) dues.push_back(call.due);
+    Judge(call);
+  };
+  for (int count = 0; count < 100; ++count) Put(fmt::format("k{}", count), "late");
+  loop.Break("a");
+  Drain();
+  ASSERT_FALSE(dues.empty());
+  EXPECT_LE(std::ranges::max(dues), origin.birth.at + kLength);
+}
+
 TEST_F(LateWrites, OneThatAwaitsASilentLanesClockFindsItsSuccessor) {
   router->locator().AddNodes({{.address = "b"}});
   loop.RunFor(20s);
