@@ -47,11 +47,12 @@ So the sides of a **pair** ran at the same time against one cluster, at 150,000 
 | No copies of a status on the way in; prefetches while a frame is encoded | 1.28, 1.37 | 1.26, 1.31 |
 | **All** | **2.11** | **1.30** |
 
-Other loads, in one pair each:
+Other loads, in one or two pairs each:
 
 | Load | Before | After |
 | --- | --- | --- |
 | `scan-heavy`, 10,000 writes/s | 11.1 | 10.5 |
+| `mixed-sizes`, 1,000 writes/s | 126 and 129 | **131 and 133** |
 | Values of 256 KiB, 300 writes/s | 251; median write 2.49 ms | 254; 2.46 ms |
 | 500 writes/s, so nearly each is alone | 122; median write 0.84 ms, lookup 0.68 | 113; 0.87 ms and 0.64 |
 
