@@ -89,5 +89,10 @@ The library still takes about 1.3 µs for a unit on that machine, in the generat
 timed in a busier loop. The profile is flat: apart from copies, at 6%, no function has over 3.2%. Of the generator's time the library has about half,
 the workload with its checker a quarter, and the kernel 15%.
 
+**At full size, frames are small.** On 20 + 40 machines with 1.8 million writes/s, the proxies sent 4.5 million attempts a second in 1.2 million frames: 3.7 in each.
+A frame closes at the end of its turn, though a busy loop sends only once in several turns. Writes, lookups and sheddable calls also have frames of their own.
+So few answers come together, their misses do not overlap, and handing them out leads the library's profile there. A frame should stay open until its connection
+sends. That needs a call from the stream just before, and the frame must then be dated again, as a held one is.
+
 A write is 768 bytes with its value, so the 2,500 calls in flight are more than a core's 1 MiB cache. Each is fetched once for its frame and once for its answer. A write
-also still has an entry in the table of chains, which costs about 4%. The next gain would come from a smaller write, with all that only trouble needs kept apart.
+also still has an entry in the table of chains, which costs about 4%. Another gain would come from a smaller write, with all that only trouble needs kept apart.
