@@ -148,7 +148,8 @@ class ClientPlayer final : public Player {
       resp::Request& request = requests_.emplace_back();
       ForEachArray(exchange.request, [&](resp::Words words) { Execute(session, words, request); });
       WEIR_CHECK(!request.plan.empty());
-      request.Prepare();
+      request.Describe();
+      request.Detach();
     }
     // Finding the first owner is not part of any command's time.
     client_->Get(requests_.front().least_key, [](Status, Value) {});

@@ -16,6 +16,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Calls that reach a replica late](late-calls-to-replicas.md)
 - [What a journal commit costs](journal-commits.md)
 - [Witnesses in the pool](witness-design.md)
+- [Transactions across groups](transactions.md)
 
 ## Reads and snapshots
 
@@ -66,6 +67,8 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Planned stops](planned-stops.md)
 - [A connection that a lost packet holds](stuck-connections.md)
 - [Finding a key's owner](finding-owners.md)
+- [Calling the roll only for those who need it](calling-the-roll.md)
+- [A standby waits for as long as a take-over takes](patient-standbys.md)
 
 ## Lost disks, repair and recovery
 
@@ -84,6 +87,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Searching the memory nodes for some keys](searching-by-keys.md)
 - [Missing evidence counts against a copy](old-disks.md)
 - [A node that took no part in a recovery never joins again](histories.md)
+- [A compute node asks the memory nodes before it believes etcd](hearing-the-memory-nodes.md)
 
 ## Ranges and their places
 
@@ -106,6 +110,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [When a Redis write is born](births.md)
 - [Long work is born anew](long-work-born-anew.md)
 - [Guarded users](guarded-users.md)
+- [A port that misses some copies](missed-copies.md)
 
 ## Loops, connections and overload
 
@@ -117,6 +122,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [One memory budget for each node](memory-budget.md)
 - [Descriptors](descriptors.md)
 - [Injecting two microseconds](injected-latency.md)
+- [Lanes that turn in phase](lanes-in-phase.md)
 
 ## Speed and scale
 
@@ -135,6 +141,8 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [The tail on separate machines](the-tail-on-separate-machines.md)
 - [What one machine can carry with 60 nodes](sixty-processes.md)
 - [Six billion keys](six-billion-keys.md)
+- [Where the time goes at full size](where-the-time-goes.md)
+- [Frames in the client](client-frames.md)
 
 ## Running a cluster
 
