@@ -186,6 +186,23 @@ TEST_F(RangeStateTest, ALeftOverCopyKnowsWhetherItsSplitCommittedAfterItsTermsAr
   EXPECT_TRUE(child_->history.splits.empty());
 }
 
+// The encoded samples are never to be changed.
+TEST_F(RangeStateTest, AWitnessKeepsItsPositionUntilItIsRetiredAndGoesToAChild) {
+  using namespace std::string_view_literals;
+  using Names = std::vector<std::string>;
+  ASSERT_TRUE(Append(Kind::kLevel, Level{kWitnessLevel}));
+  const std::string plain = state_.Serialize();
+  ASSERT_TRUE(Append(Kind{17}, Names{"v"}, Names{}));
+  ASSERT_TRUE(Append(Kind{17}, Names{"v", "w"}, Names{"x"}));
+  EXPECT_TRUE(state_.Serialize().ends_with("\4\3\0\0\0\3\1v\x45\1w\x6d\1x\0"sv));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  EXPECT_EQ(RangeState::Parse(child_->Serialize())->witnesses, state_.witnesses);
+  ASSERT_TRUE(Append(Kind::kWitnesses, Witnesses{{"x"}, {"v"}}));
+  EXPECT_EQ(state_.witnesses, (std::vector<Witness>{{"x", state_.position()}, {"v"}}));
+  ASSERT_TRUE(Append(Kind::kWitnesses, Witnesses{}));
+  EXPECT_TRUE(plain.ends_with("\0\3\0\0\0"sv) && state_.Serialize().ends_with("\0\3\0\0\0"sv));
+}
+
 TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
   const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
   ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));

@@ -16,8 +16,10 @@ constexpr size_t kRecordSizeWanted = 32 * kKiB;
 constexpr size_t kWaiterCountMax = 100'000;
 // A quorum that has committed nothing for this long gets no new writes.
 constexpr Duration kUnresponsiveAfter = 250ms;
-// How long a commit waits for the third copy alone, before it also tries the witnesses or etcd.
-constexpr Duration kThirdCopyPatience = 3ms;
+// A commit waits for the third copy alone for a usual round trip, which a note would take too, but
+// within these bounds. Then it also tries the witnesses or etcd.
+constexpr Duration kThirdCopyPatienceMin = 3ms;
+constexpr Duration kThirdCopyPatienceMax = 10ms;
 // They are tried at once while more than this share of the last few commits has done without it.
 constexpr float kLateShareMax = 0.25F;
 constexpr float kLateShareWeight = 0.125F;
@@ -417,7 +419,10 @@ bool Replicator::ThirdCopyIsLate(Position committable) {
   }
   if (on_three >= third_target_) {
     third_target_ = on_majority;
-    third_due_ = now + kThirdCopyPatience;
+    const Duration round_trip(OnMajority([](const Follower& follower) -> uint64_t {
+      return follower.peer().round_trip().value_or(0ns).count();
+    }));
+    third_due_ = now + std::clamp(round_trip, kThirdCopyPatienceMin, kThirdCopyPatienceMax);
   }
   // Under --ack memory each replica is asked only once.
   if (now >= third_due_ || late_share_ > kLateShareMax || !lane_.options.ack_disk) return true;
