@@ -26,6 +26,12 @@ Crew::Crew(std::span<EventLoop* const> lanes) : seats_(lanes.size()) {
 
 Crew::~Crew() = default;
 
+Duration Crew::AgreeOnSpacing(size_t seat, Duration wanted) {
+  seats_[seat].wanted_spacing.store(wanted, std::memory_order_relaxed);
+  for (const Seat& one : seats_) wanted = std::max(wanted, one.wanted_spacing.load());
+  return wanted;
+}
+
 Instant Crew::Deadline(size_t seat) const {
   const EpollLoop& lane = *seats_[seat].lane;
   Instant deadline = held_since_;
@@ -115,6 +121,7 @@ void Crew::Turn(Seat& seat, EpollLoop& lane, Polls polls) {
     }
     seat.deadline = loop.TurnFor(lane, std::exchange(polls, Polls::kNo) == Polls::kYes);
     seat.being_read = false;
+    socket_call_count_ += std::exchange(loop.socket_call_count_, 0);
     seat.holds_output = !loop.held_.empty();
     if (loop.has_many_peers() && !has_many_peers_) has_many_peers_ = true;
     seat.taken = false;

@@ -17,7 +17,7 @@ class EpollLoop;
 // Those connections live on network loops, which have no threads. Whichever lane is awake turns
 // them, one lane at a time. All lanes begin a period together: they read the network loops side by
 // side, then each handles its own input, and the last to finish sends for all. So no thread wakes
-// another on a request's way, and a lane that is slow or stuck holds up the rest for half a period.
+// another on a request's way, and a lane that is slow or stuck holds up the rest for one poll.
 //
 // With light traffic there are no periods. A lane then sends its output at once, and each network
 // loop wakes one of the lanes. If that is stuck, the next turn of any other stands in.
@@ -30,8 +30,13 @@ class Crew {
   EpollLoop& network_loop(size_t choice) { return *seats_[choice % seats_.size()].network_loop; }
   Periods& periods() { return periods_; }
 
+  // Those on the shared connections, by all lanes.
+  uint64_t socket_call_count() const { return socket_call_count_.load(std::memory_order_relaxed); }
+
   // The rest is for the lane in that seat, on its thread.
 
+  // Takes the spacing that its pacer wants, and returns the longest that any lane's does.
+  Duration AgreeOnSpacing(size_t seat, Duration wanted);
   // When it must poll even without input. The least instant means that input is left over.
   Instant Deadline(size_t seat) const;
   // It has begun a period, whose sends wait for all lanes that have work.
@@ -51,6 +56,7 @@ class Crew {
   struct Seat {
     // Written by the seat's lane.
     alignas(64) EpollLoop* lane = nullptr;
+    std::atomic<Duration> wanted_spacing = Duration();
     std::atomic<bool> in_turn = false;
     std::atomic<Instant> served_period = Instant();  // The start of its last whole turn's period.
 
@@ -76,6 +82,7 @@ class Crew {
   Periods periods_;
   std::atomic<Instant> held_since_ = Instant::max();
   std::atomic<uint64_t> release_count_ = 0;
+  std::atomic<uint64_t> socket_call_count_ = 0;
   std::atomic<bool> has_many_peers_ = false;
   std::atomic<size_t> left_count_ = 0;
 };

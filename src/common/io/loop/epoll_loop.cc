@@ -165,9 +165,11 @@ void EpollLoop::Run() {
     totals_.Add(LoopTotals::kAsleep, turn_start_ - last_end);
     set_busy_share((busy_share() * kBusyMemory + std::min(turn_end - turn_start_, kBusyTurnMax)) /
                    (kBusyMemory + (turn_end - last_end)));
+    const uint64_t call_count = socket_call_count_ + (crew_ ? crew_->socket_call_count() : 0);
     const Duration spacing =
-        pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
+        pacer_.Spacing(now(), WallTime(), {request_count(), call_count, busy_time});
     paced_spacing_ = spacing / (spacing_halved() ? 2 : 1);
+    if (crew_ && has_many_peers()) paced_spacing_ = crew_->AgreeOnSpacing(seat_, paced_spacing_);
   }
   period_length_ = 0ns;
   RenewSends();
