@@ -65,11 +65,11 @@ void OwnerWatch::Serve(rpc::ReplyTo to, const wire::Cover& beat) {
 
 bool OwnerWatch::TakeOffered(absl::FunctionRef<bool(const Bounds&)> has_request) {
   for (auto& [sender, owner] : owners_) {
-    for (const auto [id, cause] : owner.offered) {
+    for (const auto& [id, cause] : owner.offered) {
       const wire::CoveredRange& range = owner.ranges.at(id);
       if (!has_request(range.route.range.bounds)) continue;
-      owner.offered.erase(id);
       alarm_(range, cause, Step::kTake);
+      owner.offered.erase(range.route.range.id);
       return true;
     }
   }
