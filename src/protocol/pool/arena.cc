@@ -31,13 +31,15 @@ class IndexMemory final : public std::pmr::memory_resource {
 
   void* do_allocate(size_t size, size_t alignment) override {
     if (PagedSize(size) == 0) return std::pmr::new_delete_resource()->allocate(size, alignment);
-    const std::span<char> pages = warm_.TakeCeded(PagedSize(size));
+    // Loops add only small pieces to their indexes.
+    const auto user = size < kHugePageSize / 4 ? WarmMemory::For::kLoop : WarmMemory::For::kJob;
+    const std::span<char> pages = warm_.Take(PagedSize(size), user);
     WEIR_CHECK(!pages.empty());
     return pages.data();
   }
 
   void do_deallocate(void* start, size_t size, size_t alignment) override {
-    if (PagedSize(size) > 0) return warm_.GiveCeded({static_cast<char*>(start), PagedSize(size)});
+    if (PagedSize(size) > 0) return warm_.Give({static_cast<char*>(start), PagedSize(size)});
     std::pmr::new_delete_resource()->deallocate(start, size, alignment);
   }
 
@@ -66,7 +68,7 @@ class BudgetedArena final : public Arena {
     const bool overdrawn = !account.Charge(size, limit);
     if (overdrawn && !account.Overdraw(size)) return nullptr;
     std::atomic<size_t>& balance = overdrawn ? account.overdraft : account.used;
-    const std::span<char> bytes = Obtain(size);
+    const std::span<char> bytes = Obtain(size, use);
     if (bytes.empty()) {
       balance -= size;
       return nullptr;
@@ -77,7 +79,7 @@ class BudgetedArena final : public Arena {
 
   void CountHeap(Use use, int64_t change) override {
     AccountOf(use).heap_bytes += change;
-    if (warm_) warm_->Cede(change);
+    if (warm_) warm_->Count(change);
   }
   size_t heap_bytes(Use use) const override {
     return accounts_[static_cast<size_t>(use)].heap_bytes;
@@ -134,9 +136,12 @@ class BudgetedArena final : public Arena {
 
   Account& AccountOf(Use use) { return accounts_[static_cast<size_t>(use)]; }
 
-  std::span<char> Obtain(size_t size) {
-    if (warm_) return warm_->Take(size);
-    return {static_cast<char*>(operator new(size, kAlignment)), size};
+  std::span<char> Obtain(size_t size, Use use) {
+    if (!warm_) return {static_cast<char*>(operator new(size, kAlignment)), size};
+    const std::span<char> bytes =
+        warm_->Take(size, use == Use::kLog ? WarmMemory::For::kLoop : WarmMemory::For::kJob);
+    warm_->Count(std::ssize(bytes));
+    return bytes;
   }
 
   void Release(std::span<char> bytes) {
@@ -146,6 +151,7 @@ class BudgetedArena final : public Arena {
       asm volatile("" : : "r"(bytes.data()) : "memory");
     }
     if (warm_) {
+      warm_->Count(-std::ssize(bytes));
       warm_->Give(bytes);
     } else {
       operator delete(bytes.data(), kAlignment);

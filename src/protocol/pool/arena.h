@@ -43,8 +43,8 @@ class Arena {
   // room for it. The arena keeps that much less free memory resident.
   virtual void CountHeap(Use use, int64_t change) = 0;
   virtual size_t heap_bytes(Use use) const = 0;
-  // For what is counted so and is read at random. Pieces of about whole pages come from the pool's
-  // huge pages, where a cache miss costs a third. It never refuses.
+  // In place of the heap, for indexes and the like, which it does not count. Pieces of about whole
+  // pages come from the pool's huge pages, which need no fault and make a cache miss cheaper.
   virtual std::pmr::memory_resource* index_memory() = 0;
 
   // In blocks.

@@ -22,7 +22,7 @@ constexpr size_t kReserveMin = 2 * kHugePageSize;
 constexpr size_t kReserveMax = 128 * kMiB;
 
 Counter cold_bytes("weir_pool_cold_allocated_bytes_total",
-                   "Pool memory handed out before its pages were faulted in.");
+                   "Pool memory handed to a loop before its pages were faulted in.");
 
 }  // namespace
 
@@ -41,37 +41,33 @@ WarmMemory::~WarmMemory() {
   }
 }
 
-std::span<char> WarmMemory::Take(size_t size) { return TakePages(size, size); }
-void WarmMemory::Give(std::span<char> block) { GivePages(block, block.size()); }
-std::span<char> WarmMemory::TakeCeded(size_t size) { return TakePages(size, 0); }
-void WarmMemory::GiveCeded(std::span<char> pages) { GivePages(pages, 0); }
-
-std::span<char> WarmMemory::TakePages(size_t size, size_t counted) {
+std::span<char> WarmMemory::Take(size_t size, For user) {
   Lock lock(mutex_);
-  std::span<char> block = warm_.Take(size);
-  if (block.empty()) {
-    block = TakeCold(size);
-    if (block.empty()) return block;
-    cold_bytes.Add(size);
+  const bool fits_fragment = warm_.BytesInBlocksFrom(std::bit_ceil(size)) > Reserve();
+  const bool may_be_warm =
+      user == For::kLoop || fits_fragment || Reserve() >= ReserveWanted() + size;
+  std::span<char> pages = may_be_warm ? warm_.Take(size) : std::span<char>();
+  if (pages.empty()) {
+    pages = TakeCold(size);
+    if (user == For::kLoop) cold_bytes.Add(pages.size());
   }
-  taken_ += counted;
-  demand_ += size;
+  if (user == For::kLoop) demand_ += pages.size();
   // The slack makes one wake-up serve many allocations.
-  const bool wake = Reserve() < ReserveWanted() / 4 * 3 || OverBudget();
+  const bool wake = Reserve() < ReserveWanted() / 4 * 3;
   lock.unlock();
   if (wake) work_.notify_one();
-  ASAN_UNPOISON_MEMORY_REGION(block.data(), block.size());
-  return block;
+  ASAN_UNPOISON_MEMORY_REGION(pages.data(), pages.size());
+  return pages;
 }
 
-void WarmMemory::GivePages(std::span<char> pages, size_t counted) {
+void WarmMemory::Give(std::span<char> pages) {
   ASAN_POISON_MEMORY_REGION(pages.data(), pages.size());
   const Lock lock(mutex_);
-  taken_ -= counted;
   warm_.Put(pages);
+  if (OverBudget()) work_.notify_one();
 }
 
-void WarmMemory::Cede(int64_t change) {
+void WarmMemory::Count(int64_t change) {
   const Lock lock(mutex_);
   taken_ += change;
   if (OverBudget()) work_.notify_one();

@@ -20,26 +20,23 @@ namespace weir::pool {
 // budget. Address space is unlimited, so fragmentation can never make Take() fail.
 class WarmMemory {
  public:
-  // The caller keeps what it has taken within `budget`.
+  // The caller keeps what it counts within `budget`.
   explicit WarmMemory(size_t budget);
   ~WarmMemory();
 
-  // `size` is a power of two. The block is cold if demand has outrun the reserve, and empty only
-  // if the kernel refuses more address space.
-  std::span<char> Take(size_t size);
-  void Give(std::span<char> block);
-  // Leaves that much more of the budget to others, or less.
-  void Cede(int64_t change);
-  // Like the first two, for any number of pages out of what is ceded.
-  std::span<char> TakeCeded(size_t size);
-  void GiveCeded(std::span<char> pages);
+  // Who will first touch the memory. A job can take its own faults, so it leaves the reserve alone.
+  enum class For : bool { kJob, kLoop };
+
+  // Whole pages, which are cold if demand has outrun the reserve. Empty only if the kernel refuses
+  // more address space. The caller accounts for them with Count(), or not at all.
+  std::span<char> Take(size_t size, For user);
+  void Give(std::span<char> pages);
+  // Of the memory that is in use within the budget, whether it was taken here or from the heap.
+  void Count(int64_t change);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  // Both are for whole pages, of which `counted` bytes go into `taken_`.
-  std::span<char> TakePages(size_t size, size_t counted);
-  void GivePages(std::span<char> pages, size_t counted);
   void Tend();
   void FollowDemand();
   bool Warm(Lock& lock);
@@ -57,8 +54,8 @@ class WarmMemory {
   FreeList warm_;
   FreeList cold_;
   std::vector<Mapping> mappings_;
-  size_t taken_ = 0;   // With what was ceded.
-  size_t demand_ = 0;  // Bytes taken lately; it fades with time.
+  size_t taken_ = 0;   // As counted.
+  size_t demand_ = 0;  // Bytes taken for loops lately; it fades with time.
   Instant demand_faded_at_ = Now();
   size_t reserve_goal_;
   bool stopping_ = false;

@@ -46,7 +46,9 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
 void BlockReader::PrefetchTrailer(const SortedFile& file, size_t block) const {
   if (!pin_ || block < pin_->first_block || block >= pin_->end_block) return;
   const SortedFile::Extent extent = file.ExtentOf(block);
-  PrefetchHead(BlockView::TrailerOf({pin_->data() + extent.offset, extent.size}));
+  // It will pass all heads, and tombstones make those longer than usual.
+  const size_t size = std::min(extent.size, 8 * kCacheLineSize);
+  Prefetch(pin_->data() + extent.offset + extent.size - size, size);
 }
 
 std::optional<io::ReadRequest> BlockReader::RequestMissed() {

@@ -64,7 +64,7 @@ class FileWriter {
   size_t group_key_count_ = 0;  // Of that group.
   size_t key_count_ = 0;
   size_t grouped_key_count_ = 0;  // Those among the first few of a group.
-  std::vector<uint64_t> hashes_;  // Of keys and groups.
+  std::pmr::vector<uint64_t> hashes_{folder_.index_memory};  // Of keys and groups.
   KeyBuffer last_key_;
 };
 

@@ -102,6 +102,7 @@ class Memtable {
   }
   // Requires an entry.
   const Sheet& first_sheet() const { return *first_sheet_; }
+  std::pmr::memory_resource* memory() const { return memory_; }
   ScanIndexes& scan_indexes() const { return *scan_indexes_; }
 
  private:

@@ -28,44 +28,51 @@ void MemtableIndex::Add(const std::shared_ptr<Memtable>& memtable, Entry& entry,
   if (unlinked_.size() >= kUnlinkedMax) LinkAll();
 }
 
+// It goes a stride of entries at a time, and fetches for the next ones meanwhile: their slots, the
+// routes of those after, and then the entries themselves.
 void MemtableIndex::LinkAll() {
-  for (uint32_t offset = first_unlinked() - window_.first; offset < entry_count();) {
+  constexpr uint32_t kStride = 16;
+  static_assert(kSheetSize % kStride == 0);
+  const uint32_t first = first_unlinked() - window_.first;
+  // The unlinked entries among those from that offset on. One before the window has wrapped around.
+  const auto stride_at = [&](uint32_t offset) -> std::span<Entry> {
+    if (offset >= entry_count()) return {};
     const SheetRef& sheet = sheets_[offset / kSheetSize];
-    const size_t slot = offset % kSheetSize;
-    Link(std::span(sheet.entries, sheet.used).subspan(std::min(slot, sheet.used)),
-         window_.first + offset);
-    offset += kSheetSize - slot;
+    const size_t end = std::min<size_t>(offset % kSheetSize + kStride, sheet.used);
+    const size_t skipped = first - std::min(first, offset);
+    return {sheet.entries + std::min(offset % kSheetSize + skipped, end), sheet.entries + end};
+  };
+  const uint32_t start = first / kStride * kStride;
+  const uint32_t span = (entry_count() - start + kStride - 1) / kStride * kStride;
+  for (uint32_t offset = start - 4 * kStride; offset != start + span + kStride; offset += kStride) {
+    PrefetchObjects(stride_at(offset + 4 * kStride));
+    for (const Entry& entry : stride_at(offset + 3 * kStride)) slots_.PrefetchRoute(entry.previous);
+    PrefetchBurst burst;
+    for (const Entry& entry : stride_at(offset + 2 * kStride))
+      slots_.PrefetchSlot(entry.previous, burst);
+    burst.Issue();
+    const std::span<Entry> entries = stride_at(offset);
+    Link(entries, window_.first + std::max(offset, first));
+    InheritSkips(stride_at(offset - kStride), window_.first + std::max(offset - kStride, first));
   }
   unlinked_.clear();
   search_count_ = 0;
 }
 
-void MemtableIndex::Link(std::span<Entry> entries, uint32_t first) {
-  constexpr size_t kStride = 32;
-  const auto prefetch = [&](size_t from) {
-    PrefetchBurst burst;
-    for (size_t i = from; i < std::min(from + kStride, entries.size()); ++i) {
-      slots_.PrefetchSlot(entries[i].previous, burst);
-    }
-  };
-  prefetch(0);
-  const auto in_same_era = [this](uint32_t previous, uint32_t number) {
-    return previous / kEraSize == number / kEraSize && Precedes(previous, number);
-  };
-  std::array<uint8_t, kSheetSize> inheriting;  // The entries that take the skip of the one before.
-  size_t inheriting_count = 0;
-  PrefetchBurst burst;
-  for (size_t i = 0; i < entries.size(); ++i) {
-    if (i % kStride == 0) prefetch(i + kStride);
-    Entry& entry = entries[i];
-    entry.previous = entry.skip = slots_.Exchange(entry.previous, first + i, window_);
-    if (!in_same_era(entry.previous, first + i)) continue;
-    inheriting[inheriting_count++] = i;
-    burst.Add(&At(entry.previous));
+bool MemtableIndex::InSameEra(uint32_t link, uint32_t number) const {
+  return link / kEraSize == number / kEraSize && Precedes(link, number);
+}
+
+void MemtableIndex::Link(std::span<Entry> entries, uint32_t number) {
+  for (Entry& entry : entries) {
+    entry.previous = entry.skip = slots_.Exchange(entry.previous, number, window_);
+    if (InSameEra(entry.previous, number++)) PrefetchLine(&At(entry.previous));
   }
-  burst.Issue();
-  for (const size_t i : std::span(inheriting).first(inheriting_count)) {
-    entries[i].skip = At(entries[i].previous).skip;
+}
+
+void MemtableIndex::InheritSkips(std::span<Entry> entries, uint32_t number) {
+  for (Entry& entry : entries) {
+    if (InSameEra(entry.previous, number++)) entry.skip = At(entry.previous).skip;
   }
 }
 
@@ -124,12 +131,12 @@ std::unique_ptr<SlotDirectory> MemtableIndex::Shrink(size_t peak_count) {
     return nullptr;
   }
   auto old = std::make_unique<SlotDirectory>(std::exchange(slots_, SlotDirectory(slots_.memory())));
-  for (size_t i = 0; i < sheets_.size(); ++i) {
-    const std::span<Entry> entries(sheets_[i].entries, sheets_[i].used);
-    for (Entry& entry : entries) entry.previous = TagOf(Hash(entry.key()));
-    Link(entries, window_.first + i * kSheetSize);
+  for (const SheetRef& sheet : sheets_) {
+    for (Entry& entry : std::span(sheet.entries, sheet.used))
+      entry.previous = TagOf(Hash(entry.key()));
   }
-  unlinked_.clear();
+  unlinked_.resize(entry_count());  // Only its size matters.
+  LinkAll();
   return old;
 }
 

@@ -77,8 +77,11 @@ class MemtableIndex {
   };
 
   uint32_t first_unlinked() const { return window_.end - unlinked_.size(); }
-  // The entries have the numbers from `first` on. Their `previous` holds their tag until now.
-  void Link(std::span<Entry> entries, uint32_t first);
+  // The entries have the numbers from `number` on. Their `previous` holds their tag until now.
+  void Link(std::span<Entry> entries, uint32_t number);
+  // Must follow that.
+  void InheritSkips(std::span<Entry> entries, uint32_t number);
+  bool InSameEra(uint32_t link, uint32_t number) const;
   uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
   const Entry& At(uint32_t number) const {
     return sheets_[(number - window_.first) / kSheetSize].entries[number % kSheetSize];

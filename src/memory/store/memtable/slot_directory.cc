@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "common/base/check.h"
+
 namespace weir::store {
 
 const uint32_t* SlotDirectory::Find(uint32_t tag) const {
@@ -13,11 +15,12 @@ const uint32_t* SlotDirectory::Find(uint32_t tag) const {
 }
 
 uint32_t SlotDirectory::Exchange(uint32_t tag, uint32_t number, Window window) {
-  if (segments_.empty()) routes_.push_back(AddSegment(0));
-  while (SegmentOf(tag).used >= kSlotCount * 3 / 4) MakeRoom(tag, window);
-  const Slot slot = Probe(SlotsOf(tag), tag);
+  if (segments_.empty()) routes_.push_back({AddSegment(), 0, kUsedMax});
+  while (routes_[RouteOf(tag)].room == 0) MakeRoom(tag, window);
+  Route& route = routes_[RouteOf(tag)];
+  const Slot slot = Probe(*route.slots, tag);
   const bool is_new = std::exchange(slot.tag, tag) == 0;
-  SegmentOf(tag).used += is_new ? 1 : 0;
+  route.room -= is_new ? 1 : 0;
   const uint32_t replaced = std::exchange(slot.number, number);
   return replaced + (is_new ? number : 0);  // An empty slot has the number 0.
 }
@@ -38,48 +41,67 @@ SlotDirectory::Slot SlotDirectory::Probe(Slots& slots, uint32_t tag) {
   }
 }
 
-SlotDirectory::Route SlotDirectory::AddSegment(uint32_t depth) {
+std::span<SlotDirectory::Route> SlotDirectory::RoutesOf(uint32_t tag) {
+  const size_t count = size_t{1} << (depth_ - routes_[RouteOf(tag)].depth);
+  return std::span(routes_).subspan(RouteOf(tag) / count * count, count);
+}
+
+SlotDirectory::Slots* SlotDirectory::AddSegment() {
   Slots* const slots = std::pmr::polymorphic_allocator<>(memory_).new_object<Slots>();
-  segments_.push_back({.slots = {slots, Free{memory_}}, .depth = depth});
-  return {slots, segments_.size() - 1};
+  segments_.emplace_back(slots, Free{memory_});
+  return slots;
 }
 
 void SlotDirectory::MakeRoom(uint32_t tag, Window window) {
-  Segment& full = SegmentOf(tag);
+  Slots& full = SlotsOf(tag);
   std::array<uint32_t, kSlotCount> tags;
   std::array<uint32_t, kSlotCount> numbers;
-  size_t live_count = 0;
-  for (const Line& line : *full.slots) {
+  uint32_t live_count = 0;
+  for (const Line& line : full) {
     for (size_t slot = 0; slot < kLineSlotCount; ++slot) {
       tags[live_count] = line.tags[slot];
       numbers[live_count] = line.numbers[slot];
-      live_count += static_cast<size_t>(line.tags[slot] != 0) & window.Contains(line.numbers[slot]);
+      live_count +=
+          static_cast<uint32_t>(line.tags[slot] != 0) & window.Contains(line.numbers[slot]);
     }
   }
-  full.slots->fill({});
-  full.used = 0;
-  if (live_count > kSlotCount * 3 / 8) Split(tag);
+  full.fill({});
+  const bool splits = live_count > kUsedMax / 2;
+  if (splits) Split(tag);
+  Slots& own = SlotsOf(tag);
+  uint32_t own_count = 0;
   for (size_t i = 0; i < live_count; ++i) {
-    Segment& segment = SegmentOf(tags[i]);
-    const Slot slot = Probe(*segment.slots, tags[i]);
+    Slots& slots = SlotsOf(tags[i]);
+    const Slot slot = Probe(slots, tags[i]);
     slot.tag = tags[i];
     slot.number = numbers[i];
-    ++segment.used;
+    own_count += &slots == &own ? 1 : 0;
   }
+  const auto share_out = [&](uint32_t any_tag, uint32_t used) {
+    WEIR_CHECK(used <= kUsedMax);
+    const std::span<Route> routes = RoutesOf(any_tag);
+    for (Route& route : routes) route.room = (kUsedMax - used) / routes.size();
+    routes_[RouteOf(any_tag)].room += (kUsedMax - used) % routes.size();
+  };
+  share_out(tag, own_count);
+  if (splits) share_out(tag ^ 1U << (32 - routes_[RouteOf(tag)].depth), live_count - own_count);
 }
 
 // Gives the upper half of the routes of the tag's segment to a new one.
 void SlotDirectory::Split(uint32_t tag) {
-  const uint32_t depth = ++SegmentOf(tag).depth;
-  if (depth > depth_) {
+  if (routes_[RouteOf(tag)].depth == depth_) {
     std::vector<Route> doubled(routes_.size() * 2);
-    for (size_t i = 0; i < doubled.size(); ++i) doubled[i] = routes_[i / 2];
+    for (size_t i = 0; i < doubled.size(); ++i) {
+      doubled[i] = routes_[i / 2];
+      doubled[i].room /= 2;
+    }
     routes_ = std::move(doubled);
     ++depth_;
   }
-  const size_t half = size_t{1} << (depth_ - depth);
-  std::fill_n(routes_.begin() + (RouteOf(tag) / (2 * half) * 2 + 1) * half, half,
-              AddSegment(depth));
+  const std::span<Route> routes = RoutesOf(tag);
+  Slots* const upper = AddSegment();
+  for (Route& route : routes) ++route.depth;
+  for (Route& route : routes.last(routes.size() / 2)) route.slots = upper;
 }
 
 }  // namespace weir::store

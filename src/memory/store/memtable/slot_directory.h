@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <memory_resource>
+#include <span>
 #include <vector>
 
 #include "common/base/prefetch_burst.h"
@@ -38,6 +39,7 @@ class SlotDirectory {
 
  private:
   static constexpr uint32_t kSlotCount = 512;
+  static constexpr uint32_t kUsedMax = kSlotCount * 3 / 4;
   static constexpr uint32_t kLineSlotCount = 8;
 
   // Its slots fill from the first on. A tag whose line is full goes to the next.
@@ -57,27 +59,25 @@ class SlotDirectory {
 
     std::pmr::memory_resource* memory;
   };
-  struct Segment {
-    std::unique_ptr<Slots, Free> slots;
-    uint32_t used = 0;
-    uint32_t depth = 0;  // Its tags share this many leading bits.
-  };
+  // It has all that an insert needs beside the slot, so the routes of a segment share out its room.
   struct Route {
     Slots* slots;
-    size_t segment;
+    uint32_t depth;  // The segment's tags share this many leading bits.
+    uint32_t room;   // For new tags.
   };
 
   static Slot Probe(Slots& slots, uint32_t tag);
   size_t RouteOf(uint32_t tag) const { return uint64_t{tag} >> (32 - depth_); }
   Slots& SlotsOf(uint32_t tag) const { return *routes_[RouteOf(tag)].slots; }
-  Segment& SegmentOf(uint32_t tag) { return segments_[routes_[RouteOf(tag)].segment]; }
-  Route AddSegment(uint32_t depth);
+  // Those that lead to the tag's segment.
+  std::span<Route> RoutesOf(uint32_t tag);
+  Slots* AddSegment();
   void MakeRoom(uint32_t tag, Window window);
   void Split(uint32_t tag);
 
   std::pmr::memory_resource* memory_;
   std::vector<Route> routes_;  // A segment for each value of a tag's `depth_` leading bits.
-  std::vector<Segment> segments_;
+  std::vector<std::unique_ptr<Slots, Free>> segments_;
   uint32_t depth_ = 0;
 };
 

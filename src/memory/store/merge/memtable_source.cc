@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <array>
+#include <memory_resource>
 #include <numeric>
+#include <vector>
 
 #include "common/base/prefetch_burst.h"
 #include "memory/store/merge/source.h"
@@ -38,6 +40,10 @@ class MemtableSource final : public Source {
   static constexpr size_t kRadixCountMin = 256;
 
   struct Item {
+    // NOLINTNEXTLINE(modernize-use-equals-default): that would let a vector clear it.
+    Item() {}
+    Item(uint64_t of_key, uint32_t of_entry) : word(of_key), number(of_entry), repeats_key(false) {}
+
     uint64_t word;
     uint32_t number;
     bool repeats_key;  // Of the item before. It is known once their tie is settled.
@@ -70,11 +76,11 @@ class MemtableSource final : public Source {
 
   void Prepare() {
     const size_t count = memtable_->count();
-    storage_ = std::make_unique_for_overwrite<Item[]>(count);
-    items_ = {storage_.get(), count};
+    storage_.resize(count);
+    items_ = storage_;
     uint32_t number = 0;
     memtable_->VisitWords([&](uint64_t word) {
-      items_[count - 1 - number] = {word, number, false};
+      items_[count - 1 - number] = Item(word, number);
       ++number;
     });
     SortByWord(items_);
@@ -95,7 +101,7 @@ class MemtableSource final : public Source {
   }
 
   // Keeps the order of equal words, so each key's versions stay newest first.
-  static void SortByWord(std::span<Item> items) {
+  void SortByWord(std::span<Item> items) const {
     if (items.size() >= kRadixCountMin) return RadixSort(items);
     if (items.size() > kInsertedCountMax)
       return void(std::ranges::stable_sort(items, {}, &Item::word));
@@ -110,7 +116,7 @@ class MemtableSource final : public Source {
 
   // Each pass takes as many adjacent bytes as have few enough values between them: three, if they
   // are hexadecimal digits. A byte in which all words agree costs nothing.
-  static void RadixSort(std::span<Item> items) {
+  void RadixSort(std::span<Item> items) const {
     constexpr size_t kByteCount = sizeof(uint64_t);
     constexpr size_t kPassByteCountMax = 4;
     constexpr uint32_t kDigitCountMax = 4096;
@@ -120,9 +126,9 @@ class MemtableSource final : public Source {
       for (size_t byte = 0; byte < kByteCount; ++byte)
         occurs[byte][item.word >> 8 * byte & 255] = true;
     }
-    const auto spare = std::make_unique_for_overwrite<Item[]>(items.size());
+    std::pmr::vector<Item> spare(items.size(), memtable_->memory());
     std::span<Item> from = items;
-    std::span<Item> to(spare.get(), items.size());
+    std::span<Item> to = spare;
     for (size_t low = 0, high = 0; low < kByteCount; low = high) {
       std::array<std::array<uint16_t, 256>, kPassByteCountMax> shares = {};  // Of the digit.
       uint32_t digit_count = 1;
@@ -189,7 +195,7 @@ class MemtableSource final : public Source {
   const MemtablePtr memtable_;
   const Bounds bounds_;
   bool prepared_ = false;
-  std::unique_ptr<Item[]> storage_;
+  std::pmr::vector<Item> storage_{memtable_->memory()};
   std::span<Item> items_;
   size_t next_ = 0;
   size_t fetched_ = 0;  // It fetches further on reaching this item.
