@@ -209,7 +209,7 @@ TEST_F(Scenario, AFormerMemberStaysWhileAMemberIsAwayUnlessItsDiskIsShortOfRoom)
   ASSERT_TRUE(HoldsAfterEviction(scene, 0));
 
   scene.StopCleanly(0);
-  scene.memory(0).LimitDisks(32 * kKiB);
+  scene.memory(0).LimitDisks(16 * kKiB);  // The start frees a spare file of the journal too.
   scene.memory(0).Start();
   scene.Pass(1s);
   EXPECT_FALSE(HoldsAfterEviction(scene, 0));
