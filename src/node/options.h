@@ -27,7 +27,7 @@ struct ComputeOptions {
   NodeOptions node{.listen = "127.0.0.1:7400", .metrics = "127.0.0.1:7401"};
   std::string resp = "127.0.0.1:6379";             // --resp HOST:PORT
   uint32_t resp_lanes = 0;                         // --resp-lanes. 0: the owners' lanes.
-  uint64_t range_size = kGiB;                      // --range-size
+  uint64_t range_size = 4 * kGiB;                  // --range-size
   Duration lease_timeout = 100ms;                  // --lease-timeout
   Duration feed_retention = 1h;                    // --feed-retention
   Duration replace_after = 60s;                    // --replace-after

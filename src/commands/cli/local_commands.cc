@@ -86,7 +86,7 @@ void AddUp(CLI::App& parent) {
   flags.Size("pool-size", "Each memory node's pool (default: 40% of memory, shared out)");
   flags.Size("memtable-size", "Flush a memtable at this size (default: to suit the pool)");
   flags.Time("turn-spacing", "How long a busy lane lets requests gather (default: 2ms)");
-  flags.Size("range-size", "Split ranges larger than this (default: 1GiB)");
+  flags.Size("range-size", "Split ranges larger than this (default: 4GiB)");
   flags.Size("disk-limit", "The disk that each memory node may use (default: none)");
   flags.Time("verb-latency", "Added to every batch of one-sided verbs (default: 2us)");
   command.add_flag_callback(
