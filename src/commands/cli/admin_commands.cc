@@ -10,6 +10,7 @@
 #include "control/admin/drain.h"
 #include "control/admin/finish_upgrade.h"
 #include "control/admin/purge.h"
+#include "control/admin/spread_prefix.h"
 #include "control/admin/trust_disks.h"
 #include "control/recovery/losses.h"
 #include "control/view/cluster_view.h"
@@ -26,6 +27,8 @@ struct AdminFlags {
   bool accept_disputed_keys = false;
   std::string key;
   std::vector<std::string> more_keys;
+  std::string alphabet = "0-9a-f";
+  bool undo = false;
   std::string node;
   Bounds keys;
   Duration patience = 1min;
@@ -53,6 +56,12 @@ absl::Status Split(const control::Access& access, const AdminFlags& flags) {
   WEIR_TRY(routes.status());
   for (const Route& route : *routes) WEIR_TRY(PrintRoute(route));
   return absl::OkStatus();
+}
+
+absl::Status Spread(const control::Access& access, const AdminFlags& flags) {
+  if (flags.undo) return control::UndoSpread(access, flags.key, Tell);
+  const absl::StatusOr<control::Spread> spread = control::Spread::Parse(flags.key, flags.alphabet);
+  return spread.ok() ? control::SpreadPrefix(access, *spread, Tell) : spread.status();
 }
 
 absl::Status Move(const control::Access& access, const AdminFlags& flags) {
@@ -120,6 +129,17 @@ void AddAdminCommands(CLI::App& app) {
   split.add_option("--and", flags->more_keys, "Another key; may be repeated")
       ->type_name("KEY")
       ->allow_extra_args(false);
+
+  CLI::App& spread =
+      add(app, "spread", "Divide a prefix among all nodes before its load comes", Spread);
+  spread.add_option("PREFIX", flags->key, "What the keys have in common")->required();
+  CLI::Option* alphabet =
+      spread
+          .add_option("--alphabet", flags->alphabet,
+                      "The characters that follow it at random (default: 0-9a-f)")
+          ->type_name("CHARS");
+  spread.add_flag("--undo", flags->undo, "Leave the prefix to the planner again")
+      ->excludes(alphabet);
 
   CLI::App& move = add(app, "move", "Give the range that holds a key to a compute node", Move);
   move.add_option("KEY", flags->key, "Any key of the range")->required();

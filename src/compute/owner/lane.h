@@ -9,6 +9,7 @@
 #include "common/rpc/server.h"
 #include "compute/owner/expiry/node_clock.h"
 #include "compute/owner/key_uses.h"
+#include "compute/owner/load_watch.h"
 #include "compute/owner/replication/peer.h"
 #include "compute/owner/replies.h"
 #include "compute/owner/service.h"
@@ -36,6 +37,7 @@ struct Lane {
                    key_slots,    lease_holder.lease_periods(),
                    parked_bytes, options.shares.parked_calls};
   NodeClocks clocks{loop};
+  LoadWatch load_watch{loop, server};
   std::map<std::string, Peer> peers;
   std::map<std::pair<std::string, uint32_t>, rpc::Caller> last_owners;  // By node and lane.
   // Bytes in all the ranges' log windows.

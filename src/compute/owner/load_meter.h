@@ -7,6 +7,7 @@
 #include <map>
 #include "common/base/keys.h"
 #include "common/io/loop/loop.h"
+#include "compute/owner/load_watch.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
@@ -14,7 +15,7 @@ namespace weir::owner {
 // Counts a range's requests and samples their keys, so that the planner can split it by load.
 class LoadMeter {
  public:
-  explicit LoadMeter(io::Loop& loop) : loop_(loop) {}
+  LoadMeter(io::Loop& loop, LoadWatch& watch) : loop_(loop), watch_(watch) {}
 
   void CountWrite(std::string_view key) { Count(writes_, key); }
   void CountRead(std::string_view key) { Count(reads_, key); }
@@ -48,12 +49,12 @@ class LoadMeter {
  private:
   static constexpr size_t kSampleCount = 128;
   static constexpr uint32_t kHotCountMin = 6;
-  static constexpr uint64_t kGapMax = 32;
 
   void Count(uint64_t& total, std::string_view key) {
     ++total;
     if (gap_-- > 0) return;
-    gap_ = loop_.Random() % kGapMax;
+    gap_ = loop_.Random() % watch_.gap_max();
+    watch_.Note(key, gap_ + 1);
     if (samples_.size() < kSampleCount) samples_.emplace_back();
     samples_[sampled_++ % kSampleCount] = key;
     // Not when it is asked for, since one turn asks all the lane's ranges.
@@ -71,6 +72,7 @@ class LoadMeter {
   }
 
   io::Loop& loop_;
+  LoadWatch& watch_;
   uint64_t writes_ = 0;
   uint64_t reads_ = 0;
   uint64_t gap_ = 0;

@@ -121,6 +121,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     standbys_.Dismiss();
     owner_watch_.Stop();
     move_feed_.AnswerAll();
+    lane_.load_watch.Stop();
     lane_.server.Stop(std::move(on_answered), std::move(on_closed));
   }
 

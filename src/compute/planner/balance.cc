@@ -13,6 +13,8 @@ constexpr double kNearlyLightest = 0.3;
 constexpr double kCrowdedFactor = 1.4;
 // A move needs this share more slack for each unwanted link that it makes.
 constexpr double kSlackPerLink = 1.0 / 3;
+// A piece is never quite of the size that was wanted.
+constexpr double kPieceMargin = 1.3;
 // A move for the sake of links must lower their price by more than this.
 constexpr double kSavingMin = 0.9;
 
@@ -23,7 +25,7 @@ void LaneBalancer::AddLane(const std::string& node, bool closed, Fitness fitness
   if (index == nodes_.size()) nodes_.push_back({node});
   ++nodes_[index].lane_count;
   nodes_[index].load += fitness.handicap;
-  lanes_.push_back({index, closed, fitness.strained, fitness.swamped, fitness.handicap});
+  lanes_.push_back({index, closed, fitness.strained, fitness.handicap});
 }
 
 void LaneBalancer::Add(size_t lane, Item item, std::span<const std::string> replicas,
@@ -150,7 +152,43 @@ void LaneBalancer::Make(const Choice& choice) {
   items.erase(items.begin() + static_cast<ptrdiff_t>(choice.index));
 }
 
-std::vector<LaneBalancer::Move> LaneBalancer::Even(double slack, size_t move_count_max) && {
+double LaneBalancer::MeanLoad() const {
+  double total = 0;
+  for (const Lane& lane : lanes_) total += lane.load;
+  return total / static_cast<double>(std::ranges::count(lanes_, false, &Lane::closed));
+}
+
+bool LaneBalancer::IsUneven(double tolerance) const {
+  return std::ranges::any_of(lanes_, [&, mean = MeanLoad()](const Lane& lane) {
+    return !lane.closed && (lane.load > mean + tolerance || lane.load < mean - 2 * tolerance);
+  });
+}
+
+std::vector<LaneBalancer::Piece> LaneBalancer::FindPieces(double tolerance, double slack) const {
+  std::vector<const Lane*> open;
+  for (const Lane& lane : lanes_) {
+    if (!lane.closed) open.push_back(&lane);
+  }
+  std::ranges::sort(open, {}, &Lane::load);
+  std::vector<Piece> pieces;
+  const double load_max = MeanLoad() + tolerance;
+  auto light = open.begin();
+  for (auto heavy = open.rbegin(); heavy != open.rend() && (*heavy)->load > load_max; ++heavy) {
+    light = std::find_if(light, open.end(), [this](const Lane* lane) { return !IsUnfit(*lane); });
+    if (light == open.end()) break;
+    const double load = ((*heavy)->load - (*light)->load) / 2;
+    const auto largest = std::ranges::max_element((*heavy)->items, {}, &Item::load);
+    if (load < kPieceMargin * slack || largest == (*heavy)->items.end()) continue;
+    if (largest->load < load + slack) continue;
+    pieces.push_back({largest->id, load / largest->load});
+    ++light;
+  }
+  return pieces;
+}
+
+std::vector<LaneBalancer::Move> LaneBalancer::Even(double tolerance, double slack,
+                                                   size_t move_count_max) && {
+  const double load_max = MeanLoad() + tolerance;
   // Many light items can add up to a gap, but the lightest are not worth their moves.
   const double load_min = std::min(slack, MeanItemLoad() / 2);
   const auto gain = [&](size_t from, const Item& item, size_t to) {
@@ -166,7 +204,7 @@ std::vector<LaneBalancer::Move> LaneBalancer::Even(double slack, size_t move_cou
   const auto is_worth_its_links = [&](const Choice& choice) {
     const double left = lanes_[choice.from].load - lanes_[choice.to].load - ItemOf(choice).load;
     const int added = AddedExcess(choice);
-    return added <= 0 || lanes_[choice.from].swamped ||
+    return added <= 0 || lanes_[choice.from].load > load_max ||
            left + kRounding >= slack * (1 + kSlackPerLink * added);
   };
   std::vector<size_t> sources(lanes_.size());
@@ -242,13 +280,8 @@ std::vector<LaneBalancer::Choice> LaneBalancer::FindCut(size_t from, size_t inde
   return best;
 }
 
-std::vector<LaneBalancer::Move> LaneBalancer::CutLinks(double slack, size_t move_count_max) && {
-  double mean = 0;
-  double open_count = 0;
-  for (const Lane& lane : lanes_) {
-    if (!lane.closed) mean += (lane.load - mean) / ++open_count;
-  }
-  const double tolerance = (slack + MeanItemLoad()) / 2;
+std::vector<LaneBalancer::Move> LaneBalancer::CutLinks(double tolerance, size_t move_count_max) && {
+  const double mean = MeanLoad();
   // Whether the load can go from one lane to the other, or back if it is negative.
   const auto suits = [&](size_t from, double load, size_t to) {
     if (load < 0) std::swap(from, to);

@@ -23,11 +23,14 @@ class LaneBalancer {
   struct Fitness {
     bool strained = false;  // It is given nothing while another open lane is not.
     double handicap = 0;    // Counts as load.
-    bool swamped = false;   // It is relieved whatever that costs in links.
   };
   struct Move {
     size_t item = 0;
     size_t to_lane = 0;
+  };
+  struct Piece {
+    size_t item = 0;
+    double part = 0;  // Of its load.
   };
 
   // Lanes are numbered in the order in which they are added. A closed one is given nothing, and at
@@ -44,19 +47,27 @@ class LaneBalancer {
 
   // Each move leaves the lighter of its two lanes more than `slack` below where the heavier was. So
   // no move is undone unless loads change by that much. A move that only swaps the two lanes' loads
-  // is made if its target's node then has no more for each lane than its source's.
-  std::vector<Move> Even(double slack, size_t move_count_max) &&;
+  // is made if its target's node then has no more for each lane than its source's. A lane that is
+  // more than `tolerance` above the mean is relieved whatever that costs in links.
+  std::vector<Move> Even(double tolerance, double slack, size_t move_count_max) &&;
+  // Whether an open lane is more than that above the mean, or twice that below it.
+  bool IsUneven(double tolerance) const;
+  // For each lane that is so far above the mean, the piece of a movable item that would even it out
+  // with one of the lightest, and that Even() would then move at that slack.
+  std::vector<Piece> FindPieces(double tolerance, double slack) const;
+  // That of the open lanes.
+  double MeanLoad() const;
   std::vector<Move> EmptyClosedLanes(size_t move_count_max) &&;
-  // Moves and exchanges that take nodes with too many links towards fewer, and give Even() nothing
-  // to do at that slack. Each lowers the sum of all items' Price(), so they come to an end.
-  std::vector<Move> CutLinks(double slack, size_t move_count_max) &&;
+  // Moves and exchanges that take nodes with too many links towards fewer, and take no lane
+  // further than `tolerance` from the mean. Each lowers the sum of all items' Price(), so they come
+  // to an end.
+  std::vector<Move> CutLinks(double tolerance, size_t move_count_max) &&;
 
  private:
   struct Lane {
     size_t node = 0;
     bool closed = false;
     bool strained = false;
-    bool swamped = false;
     double load = 0;
     int count = 0;
     std::vector<Item> items;

@@ -12,15 +12,20 @@
 namespace weir::control {
 namespace {
 
-// The time between looks: after a change in etcd or in a hurry, while the cluster is unsettled, and
+// The time between looks: in a hurry, after a change in etcd, while the cluster is unsettled, and
 // otherwise.
+constexpr Duration kHurriedPause = 30ms;
 constexpr Duration kWokenPause = 100ms;
 constexpr Duration kUnsettledPause = 200ms;
 constexpr Duration kIdlePause = 1s;
 // After a quiet look it rests this many times as long as deciding took, up to the idle pause.
 constexpr int kRestFactor = 12;
+// News of a load, or the end of a hurried step, brings the next look after so many.
+constexpr int kHastyRestFactor = 2;
 constexpr Duration kIdleInventoryPause = 10s;
 constexpr Duration kSweepPause = 2s;  // Between two looks for spent notes, at least.
+// Swamped memory nodes answer late, so a hurried look waits for them only this often.
+constexpr Duration kHurriedInventoryPause = 2s;
 // Inventories are most of what a look costs, here and on the memory nodes. While looks are quiet,
 // they are this far apart for each range.
 constexpr Duration kInventoryPausePerRange = 400us;
@@ -108,6 +113,11 @@ void Controller::Wake() {
   if (!surveying_) timer_.NoLaterThan(std::max(looked_at_ + kWokenPause, rests_until_));
 }
 
+void Controller::Hasten() {
+  hastened_ = true;
+  if (!surveying_) timer_.NoLaterThan(hasty_rest_until_);
+}
+
 // Notices a watch that has gone deaf. Without etcd, it learns the routes from their owners.
 void Controller::CheckEtcd() {
   const Instant renewal_began = membership_.renewal_began();
@@ -143,7 +153,12 @@ void Controller::CountRenewals() {
 
 void Controller::Look() {
   const Instant now = looked_at_ = thread_.loop().now();
-  const bool woken = std::exchange(woken_, false);
+  const bool hastened = std::exchange(hastened_, false);
+  if (!hastened && !hurried_) unhurried_at_ = now;
+  const bool skips_inventories =
+      (hastened || hurried_) &&
+      now < std::max(took_inventories_at_, unhurried_at_) + kHurriedInventoryPause;
+  const bool woken = !skips_inventories && std::exchange(woken_, false);
   // One whose lease has run out stays until another is elected, which a slow etcd may not allow.
   if (const std::string elected = mirror_.planner();
       elected != node_name_ && !(planner_ && elected.empty())) {
@@ -151,6 +166,8 @@ void Controller::Look() {
     shared_zones_.Set(0);
     irreplaceable_.Set(0);
     feed_keeper_.reset();
+    load_listener_.reset();
+    hurried_ = false;
     return planner_.reset();
   }
   if (!planner_) {
@@ -158,21 +175,26 @@ void Controller::Look() {
     options_.seed = thread_.loop().Random();
     planner_.emplace(options_);
     feed_keeper_.emplace(thread_.loop());
+    load_listener_.emplace(thread_.loop(), [this] { Hasten(); });
     reach_ = Reach(options_.replace_after);
   }
   inventories_wanted_ = inventories_wanted_ || unsettled_ || watchful_;
-  const bool with_inventories = woken || (inventories_wanted_ && now >= inventories_rest_until_) ||
-                                now >= took_inventories_at_ + kIdleInventoryPause;
+  const bool with_inventories =
+      woken || (inventories_wanted_ && now >= inventories_rest_until_ && !skips_inventories) ||
+      now >= took_inventories_at_ + kIdleInventoryPause;
   if (with_inventories) {
     took_inventories_at_ = now;
     inventories_wanted_ = false;
   }
   surveying_ = true;
+  // The samples must be older than the lanes' counts.
   node_client_.TakeSurvey(*mirror_.state(), with_inventories,
-                          [this](const Survey& survey) { Decide(survey); });
+                          [this, samples = load_listener_->TakeSamples()](const Survey& survey) {
+                            Decide(survey, samples);
+                          });
 }
 
-void Controller::Decide(const Survey& survey) {
+void Controller::Decide(const Survey& survey, std::span<const LoadSample> samples) {
   look_count.Add();
   // Read after the survey, so that a range that an operator has just moved is seen to be assigned.
   const auto state = mirror_.state();
@@ -184,7 +206,9 @@ void Controller::Decide(const Survey& survey) {
   const Instant began = Now();
   const Instant etcd_heard_at =
       membership_.revision() != 0 ? membership_.renewal_began() : Instant::min();
-  Plan plan = planner_->Decide(thread_.loop().now(), *state, survey, etcd_heard_at);
+  Plan plan = planner_->Decide(thread_.loop().now(), *state, survey, etcd_heard_at, samples);
+  hasty_rest_until_ = Now() + kHastyRestFactor * (Now() - began);
+  load_listener_->Follow(plan);
   const Duration rest = plan.quiet ? std::min(kRestFactor * (Now() - began), kIdlePause) : 0s;
   const int64_t range_count = plan.quiet ? std::ssize(state->routes) : 0;
   inventories_rest_until_ = took_inventories_at_ + range_count * kInventoryPausePerRange;
@@ -201,13 +225,14 @@ void Controller::Decide(const Survey& survey) {
   if (plan.irreplaceable_count) irreplaceable_.Set(static_cast<int64_t>(*plan.irreplaceable_count));
   watchful_ = plan.repairs.watchful || plan.joins.watchful;
   unsettled_ = plan.unsettled;
-  const bool hurried = plan.hurried;
+  // The look after the last hurried one places the copies.
+  const bool was_hurried = std::exchange(hurried_, plan.hurried);
   WriteToEtcd(std::move(plan));
   RecordFeedRepair(*state);
   surveying_ = false;
-  timer_.After(std::max(rest, woken_ || hurried ? kWokenPause
-                              : unsettled_      ? kUnsettledPause
-                                                : kIdlePause));
+  const Duration pause = woken_ ? kWokenPause : unsettled_ ? kUnsettledPause : kIdlePause;
+  timer_.After(hurried_ || was_hurried ? kHurriedPause : std::max(rest, pause));
+  if (hastened_) timer_.NoLaterThan(hasty_rest_until_);
 }
 
 void Controller::FreeSpentNotes(const ClusterState& state, const Survey& survey) {
@@ -234,19 +259,20 @@ void Controller::Take(const Plan::Take& take) {
                               NodeClient::Explain(result.code, result.detail));
         spdlog::info("gave {}", step);
         take_count.Add();
+        if (hurried_) Hasten();
         Publish(result.reply);
         WriteToEtcd({});
       });
 }
 
 void Controller::Split(const ClusterState& state, const Plan::Split& split) {
-  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, "load");
+  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, split.reason);
   const auto replica = state.members.find(split.ask_replica);
   if (replica == state.members.end()) return;
   node_client_.Call(NodeClient::EndpointOf(replica->second), wire::MiddleKey{split.route.range.id},
                     [this, split](const auto& result) {
                       if (result.ok())
-                        SplitAt(split.route, std::max(split.key, result.reply.key), "size");
+                        SplitAt(split.route, std::max(split.key, result.reply.key), split.reason);
                     });
 }
 
@@ -261,6 +287,7 @@ void Controller::SplitAt(const Route& route, std::string_view key, std::string_v
                       spdlog::info("split range {} off range {}, for {}",
                                    RangeName(result.reply.range.id), name, reason);
                       split_count.Add();
+                      if (hurried_) Hasten();
                       Publish(result.reply);
                       WriteToEtcd({});
                     });

@@ -5,6 +5,7 @@
 #include "common/io/loop/thread_pool.h"
 #include "compute/planner/feed_keeper.h"
 #include "compute/planner/hearing.h"
+#include "compute/planner/load_listener.h"
 #include "compute/planner/planner.h"
 #include "compute/planner/reach.h"
 #include "control/etcd/mirror.h"
@@ -30,11 +31,12 @@ class Controller {
  private:
   void Learn(const ClusterState& news);
   void Wake();
+  void Hasten();
   void CheckEtcd();
   void CountRenewals();
   void Look();
-  void Decide(const Survey& survey);
   void FreeSpentNotes(const ClusterState& state, const Survey& survey);
+  void Decide(const Survey& survey, std::span<const LoadSample> samples);
   void Take(const Plan::Take& take);
   void Split(const ClusterState& state, const Plan::Split& split);
   void SplitAt(const Route& route, std::string_view key, std::string_view reason);
@@ -66,16 +68,21 @@ class Controller {
   std::optional<FeedKeeper> feed_keeper_;  // Likewise.
   quorum::SpentNotes spent_notes_;
   Instant next_sweep_;
+  std::optional<LoadListener> load_listener_;
   Gauge::Part shared_zones_;
   Gauge::Part irreplaceable_;
   Reach reach_{options_.replace_after};
   bool surveying_ = false;
   bool woken_ = false;
+  bool hastened_ = false;
+  bool hurried_ = false;
   bool unsettled_ = true;
   bool watchful_ = false;
   bool writing_ = false;
   Instant looked_at_;
   Instant rests_until_;
+  Instant hasty_rest_until_;
+  Instant unhurried_at_;
   bool inventories_wanted_ = false;
   Instant took_inventories_at_;
   Instant inventories_rest_until_;

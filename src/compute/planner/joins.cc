@@ -26,6 +26,11 @@ Joins::Steps Joins::Decide(Instant now, const ClusterState& state, const Cluster
     const RangeView& lower = cluster_view.ranges[i - 1];
     const RangeView& upper = cluster_view.ranges[i];
     if (upper.served == nullptr || !upper.served->joinable || !IsSpent(upper, traffic)) continue;
+    const auto needs_cut = [&](const auto& entry) {
+      const Bounds keys = entry.second.bounds();
+      return keys.Contains(upper.bounds().start) || keys.end == upper.bounds().start;
+    };
+    if (std::ranges::any_of(state.spreads, needs_cut)) continue;
     Candidate& candidate = candidates_[upper.id()] =
         earlier.try_emplace(upper.id(), Candidate{now + kQuietTime}).first->second;
     if (candidate.pause > kPauseMin && upper.bytes() < candidate.tried_bytes / 2) {

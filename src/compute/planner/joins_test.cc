@@ -24,7 +24,7 @@ struct JoinsTest : testing::Test {
       owned.joinable = !kept.contains(owned.route.range.bounds.start);
     }
     const ClusterView cluster_view = ClusterView::Draw(cluster.state, survey);
-    traffic.Observe(now, cluster_view);
+    traffic.Observe(now, cluster_view, /*lane_count=*/1, {});
     std::vector<std::string> starts;
     for (const Joins::Join& join : joins.Decide(now, cluster.state, cluster_view, traffic).joins) {
       starts.push_back(join.upper.range.bounds.start);

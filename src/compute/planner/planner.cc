@@ -1,6 +1,8 @@
 #include "compute/planner/planner.h"
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 
 #include "control/view/zones.h"
 
@@ -16,9 +18,9 @@ constexpr size_t kAdoptionsPerLookMax = 256;
 // A range that a standby has taken stays for so long, and until its lane has had no stall for so
 // long.
 constexpr Duration kCalmTime = 1s;
-// A look returns this share of them, or so many if that is more.
-constexpr size_t kReturnDivisor = 3;
-constexpr size_t kReturnCountMin = 8;
+// The budget holds a move for each piece, or for this share of the ranges, and at least so many.
+constexpr size_t kBudgetDivisor = 3;
+constexpr size_t kBudgetSizeMin = 8;
 
 // Until they have flushed, both parts of a split count all of the memtables that they share.
 constexpr Duration kSizeSettlingTime = 1s;
@@ -27,16 +29,16 @@ constexpr uint64_t kRangesPerDiskMin = 8;
 // No split starts while this many steps are under way, or one for each lane if that is more.
 constexpr size_t kStepCountMax = 16;
 
-// A range is hot with more than this share of a lane's fair load. Halving then ends at two to four
-// ranges a lane.
-constexpr double kHotShare = 0.55;
-// Splits for load stop at this many small ranges a lane. Small ranges that have piled up must not
-// block a surge, so half as many splits in this time are still made, of ranges too busy for a lane.
-constexpr size_t kSmallRangesPerLaneMax = 6;
+// Splits for load stop at this many small ranges for each piece. Small ranges that have piled up
+// must not block a surge, so half as many splits in this time are still made, of ranges too busy
+// for a lane.
+constexpr size_t kSmallRangesPerPieceMax = 3;
 constexpr Duration kLoadSplitMemory = 10min;
-
-// A range that was split this lately may be split again, so its copies stay where they are.
-constexpr Duration kSplittingTime = 500ms;
+// For so long after a cut, its parts may still be on their way to their lanes.
+constexpr Duration kCuttingTime = 1s;
+// A lane tells of a load that is this many times its present one, and at least that.
+constexpr double kWatchFactor = 2;
+constexpr double kWatchedRateMin = 10'000;
 
 // It plans the repair of every node, so it is dear.
 constexpr Duration kTimeBetweenHeadroomChecks = 1min;
@@ -46,19 +48,21 @@ constexpr Duration kTimeBetweenHeadroomChecks = 1min;
 constexpr Duration kNewTailTime = 3s;
 constexpr uint64_t kNewTailBytes = 64 * kMiB;
 
-// How far a move must leave its new lane below where the old one was, as a share of a lane's fair
-// load: to be made at once, and to be made at all, once that has lasted.
-constexpr double kUrgentSlack = 0.4;
-constexpr double kLastingSlack = 0.15;
-// In place of the lasting slack, where a move may cost links.
-constexpr double kWideSlack = 0.2;
-constexpr Duration kLastingTime = 2s;
+// How far a lane may be above the mean, as a share of that. It is the first after a second's
+// evidence, and falls with the root of that, as the noise does.
+constexpr double kFirstTolerance = 0.2;
+constexpr double kToleranceMin = 0.08;
+constexpr double kToleranceMax = 0.4;
+// Ranges are cut to even out the lanes only with the first tolerance at most, and so far apart.
+constexpr double kPieceToleranceMax = 0.1;
+constexpr Duration kTimeBetweenPieces = 3s;
+// A range weighs this part of the mean one more than its load, so that idle ones are spread too.
+// All bear alike a load that stays nowhere.
+constexpr double kIdleWeight = 0.02;
 constexpr Duration kTimeBetweenMoves = 5s;
 constexpr Duration kTimeBetweenLinkCuts = 1s;
 // A range with under this share of the mean rate is not moved for its links, which carry little.
 constexpr double kColdShare = 0.1;
-// A pause in the load shorter than this does not undo the balance by load.
-constexpr Duration kIdleTime = 5s;
 
 // As many different zones as there are, up to kReplicaCount nodes.
 std::vector<std::string> ChooseReplicas(const ClusterState& state, const Survey& survey) {
@@ -87,17 +91,16 @@ bool LacksCopy(const RangeView& view) {
   return view.served == nullptr || view.served->caught_up.size() < wanted;
 }
 
-// Of the moves by calmer rates, those off a lane that the present rates would relieve too.
-std::vector<LaneBalancer::Move> Seconded(const ClusterView& cluster_view,
-                                         const std::vector<LaneBalancer::Move>& present,
-                                         std::vector<LaneBalancer::Move> calmer) {
-  const auto source = [&](const LaneBalancer::Move& move) -> const LaneId& {
-    return cluster_view.ranges[move.item].route.owner;
-  };
-  std::erase_if(calmer, [&](const LaneBalancer::Move& move) {
-    return std::ranges::count(present, source(move), source) == 0;
-  });
-  return calmer;
+double Tolerance(const Traffic& traffic) {
+  return std::clamp(kFirstTolerance / std::sqrt(traffic.evidence()), kToleranceMin, kToleranceMax);
+}
+
+std::string FindSpreadCut(const ClusterState& state, const Division& division,
+                          const Bounds& bounds) {
+  for (const auto& [prefix, spread] : state.spreads) {
+    if (std::string key = FindSpreadCut(spread, division, bounds); !key.empty()) return key;
+  }
+  return "";
 }
 
 void UpdateMap(const ClusterState& state, const ClusterView& cluster_view, Plan& plan) {
@@ -132,11 +135,6 @@ struct Planner::Look {
     if (!view.served || !view.served->home || IsClosed(*view.served->home)) return std::nullopt;
     return LaneOf(*view.served->home);
   }
-  // Among how many a load should be divided: the lanes, or the memory nodes if those are many more.
-  size_t Width() const {
-    const size_t memory_count = survey.inventories.size();
-    return std::max(open_lane_count, memory_count > kReplicaCount ? memory_count / 2 : 0);
-  }
 
   Instant now;
   Instant etcd_heard_at;
@@ -146,14 +144,19 @@ struct Planner::Look {
   ClusterView cluster_view;
   std::vector<LaneId> lanes;  // Those that answered.
   absl::flat_hash_map<Lane, size_t> lane_numbers;
+  std::vector<double> lane_rates;
   size_t open_lane_count = 0;
   uint64_t range_size = 0;
+  std::optional<Division> division;
+  bool evens_out = false;  // It moves some range for that.
   Plan plan;
 };
 
 Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey,
-                     Instant etcd_heard_at) {
-  slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
+                     Instant etcd_heard_at, std::span<const LoadSample> samples) {
+  // While a load is being spread, the lanes that wait for a few memory nodes are not the slow ones.
+  if (now >= cut_at_ + kCuttingTime && !replica_balancer_.is_relieving())
+    slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
   Look look{now, etcd_heard_at, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
@@ -171,18 +174,20 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   if (look.open_lane_count == 0) look.open_lane_count = look.lanes.size();
   if (!state.record || look.lanes.empty()) return {.unsettled = true};
 
-  traffic_.Observe(now, look.cluster_view);
+  look.division.emplace(state, look.open_lane_count);
+  traffic_.Observe(now, look.cluster_view, look.open_lane_count, samples);
   ObserveStrain(look);
   UpdatePaces(look);
   NoteArrivals(look);
   AdoptOrphans(look);
   if (state.record->formed) {
     ReturnRanges(look);
+    EvenOut(look);
     SplitRanges(look);
     if (!survey.inventories.empty())
       look.plan.joins = joins_.Decide(now, state, look.cluster_view, traffic_);
-    EvenOut(look);
     PlaceCopies(look);
+    WatchLanes(look);
   } else {
     Found(look);
   }
@@ -199,25 +204,36 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
                !some_range_waits;
   plan.unsettled = !plan.quiet || traffic_.active() || !plan.repairs.reconfigures.empty() ||
                    replica_balancer_.restless();
-  plan.hurried = !load_splits_.empty() && now < load_splits_.back() + 2 * kSplittingTime;
   return std::move(plan);
 }
 
 void Planner::UpdatePaces(const Look& look) {
   paces_.Follow(look.cluster_view);
+  std::set<size_t> losing_lanes;
   for (const RangeView& view : look.cluster_view.ranges) {
     Pace& pace = paces_.at(view.id());
     if (view.served != nullptr && pace.route != view.route) {
       if (pace.route.range.id == 0 || pace.route.range.bounds != view.bounds())
         pace.reshaped_at = look.now;
-      if (pace.route.owner != view.route.owner) pace.owned_since = look.now;
+      if (pace.route.owner != view.route.owner) {
+        pace.owned_since = look.now;
+        const bool was_given = std::exchange(pace.given_to, std::nullopt) == view.route.owner;
+        const std::optional<size_t> lane = look.LaneOf(pace.route.owner);
+        if (lane && !was_given) losing_lanes.insert(*lane);
+      }
       pace.route = view.route;
       pace.busy_until = {};
     }
     pace.lacks_copy_since =
         LacksCopy(view) ? std::min(pace.lacks_copy_since, look.now) : Instant::max();
+    const bool is_hot = IsHot(look, view);
+    if (!std::exchange(pace.is_hot, is_hot) && is_hot) heated_at_ = look.now;
     pace.looks_unowned = IsOrphan(look.state, look.survey, view) ? pace.looks_unowned + 1 : 0;
   }
+  const size_t size = std::max({kBudgetSizeMin, look.division->piece_count(),
+                                look.cluster_view.ranges.size() / kBudgetDivisor});
+  budget_.Observe(look.now, static_cast<double>(losing_lanes.size()) / look.lanes.size(), size);
+  if (traffic_.surged()) budget_.Fill();
 }
 
 // Told by having no range, because the node that has just come back may be this planner's own.
@@ -236,8 +252,9 @@ void Planner::NoteArrivals(const Look& look) {
   }
 }
 
-void Planner::ObserveStrain(const Look& look) {
-  std::vector<double> rates(look.lanes.size());
+void Planner::ObserveStrain(Look& look) {
+  std::vector<double>& rates = look.lane_rates;
+  rates.resize(look.lanes.size());
   for (const RangeView& view : look.cluster_view.ranges) {
     if (const auto lane = look.LaneOf(view.route.owner)) rates[*lane] += traffic_.rate(view.id());
   }
@@ -294,7 +311,7 @@ void Planner::ReturnRanges(Look& look) {
       due.push_back(&view);
     }
   }
-  due.resize(std::min(due.size(), std::max(kReturnCountMin, due.size() / kReturnDivisor)));
+  due.resize(std::min(due.size(), budget_.left()));
   for (const RangeView* view : due) {
     Give(look, *view, look.lanes[*look.HomeOf(*view)], "whose stall is over");
   }
@@ -334,127 +351,189 @@ bool Planner::IsOversized(const Look& look, const RangeView& view) const {
 }
 
 bool Planner::IsHot(const Look& look, const RangeView& view) const {
-  const double fair_load = traffic_.total_rate() / look.Width();
-  return look.Width() > 1 &&
-         traffic_.rate(view.id()) > std::max(Traffic::kRateMin, kHotShare * fair_load) &&
-         traffic_.WorthSplitting(look.now, view.id()) &&
-         CanSplitAt(view.bounds(), view.served->busy_key);
+  return look.division->IsHot(traffic_.share(view.id())) && traffic_.MayCut(view.id());
+}
+
+std::string Planner::FindLoadCut(Look& look, const RangeView& view) {
+  const std::span<const std::string> slices = traffic_.Slices(view.id());
+  if (slices.empty()) {
+    if (!Has(look.plan.samples, view.route.owner)) look.plan.samples.push_back(view.route.owner);
+    return "";
+  }
+  const double piece_part = std::exchange(paces_.at(view.id()).piece_part, 0);
+  const std::optional<std::string> key =
+      FindCut(slices, IsHot(look, view) ? look.division->LowerPart(traffic_.share(view.id()))
+                                        : 1 - piece_part);
+  if (key && CanSplitAt(view.bounds(), *key)) return *key;
+  traffic_.NoteIndivisible(view.id());
+  return "";
 }
 
 void Planner::SplitRanges(Look& look) {
   std::erase_if(load_splits_, [&](Instant at) { return at + kLoadSplitMemory < look.now; });
-  const size_t small_count_max = kSmallRangesPerLaneMax * look.Width();
+  const size_t small_count_max = kSmallRangesPerPieceMax * look.division->piece_count();
   size_t small_count = 0;
   size_t step_count = 0;
   // Those tried least lately come first, so that ranges that cannot be split starve no others.
-  std::multimap<Instant, const RangeView*> candidates;
+  std::multimap<Instant, std::pair<const RangeView*, std::string>> candidates;
   for (const RangeView& view : look.cluster_view.ranges) {
-    const Instant busy_until = paces_.at(view.id()).busy_until;
+    Pace& pace = paces_.at(view.id());
     if (view.bytes() < options_.range_size / 4) ++small_count;
-    if (look.now < busy_until || !view.takers.empty()) {
+    if (look.now >= pieces_wanted_at_ + kCuttingTime) pace.piece_part = 0;
+    if (look.now < pace.busy_until || !view.takers.empty()) {
       ++step_count;
-    } else if (view.served != nullptr && !look.IsDrained(view.route.owner) &&
-               (IsOversized(look, view) || IsHot(look, view)) && HasThirdCopyOrEtcd(look, view)) {
-      candidates.emplace(busy_until, &view);
+      continue;
+    }
+    if (view.served == nullptr || look.IsDrained(view.route.owner)) continue;
+    std::string spread_cut = FindSpreadCut(look.state, *look.division, view.bounds());
+    const bool gives_piece = pace.piece_part > 0 && traffic_.MayCut(view.id());
+    if ((!spread_cut.empty() || gives_piece || IsOversized(look, view) || IsHot(look, view)) &&
+        HasThirdCopyOrEtcd(look, view)) {
+      candidates.emplace(pace.busy_until, std::pair(&view, std::move(spread_cut)));
     }
   }
-  for (const auto& [tried_at, view] : candidates) {
-    if (step_count >= std::max(kStepCountMax, look.lanes.size())) break;
-    if (!FullNode(*view, look.survey, step_count + 1).empty()) continue;
-    const std::string& busy_key = view->served->busy_key;
-    if (IsOversized(look, *view)) {
+  bool hurried = step_count > 0;
+  for (auto& [tried_at, candidate] : candidates) {
+    const RangeView& view = *candidate.first;
+    if (step_count >= std::max(kStepCountMax, look.division->piece_count())) break;
+    if (!FullNode(view, look.survey, step_count + 1).empty()) continue;
+    Plan::Split split{view.route, std::move(candidate.second)};
+    const bool is_hot = IsHot(look, view);
+    if (!split.key.empty()) {
+      split.reason = "a spread";
+      cut_at_ = look.now;
+    } else if (IsOversized(look, view)) {
       // Halves of an ascending load would never fill, and the upper one would be dear to move.
-      look.plan.splits.push_back({.route = view->route,
-                                  .key = traffic_.Ascends(view->id()) ? busy_key : "",
-                                  .ask_replica = view->LargestReplica()});
-    } else if (small_count++ < small_count_max ||
+      if (traffic_.Ascends(view.id())) split.key = view.served->busy_key;
+      split.ask_replica = view.LargestReplica();
+      split.reason = "size";
+    } else if (small_count < small_count_max ||
                (load_splits_.size() < small_count_max / 2 &&
-                traffic_.rate(view->id()) > traffic_.total_rate() / look.Width())) {
-      look.plan.splits.push_back({.route = view->route, .key = busy_key});
+                traffic_.share(view.id()) * look.open_lane_count > 1)) {
+      split.key = FindLoadCut(look, view);
+      hurried |= is_hot;
+      if (split.key.empty()) continue;
+      split.reason = is_hot ? "load" : "even lanes";
+      if (is_hot) cut_at_ = look.now;
+      ++small_count;
       load_splits_.push_back(look.now);
     } else {
       continue;
     }
+    look.plan.splits.push_back(std::move(split));
     ++step_count;
-    paces_.at(view->id()).busy_until = look.now + kStepTime;
+    paces_.at(view.id()).busy_until = look.now + kStepTime;
   }
+  look.plan.hurried = look.now < cut_at_ + kCuttingTime && (hurried || step_count > 0);
+}
+
+void Planner::WatchLanes(Look& look) const {
+  if (traffic_.wary() || look.division->piece_count() == 1) return;
+  for (size_t lane = 0; lane < look.lanes.size(); ++lane) {
+    const double rate = std::max(kWatchedRateMin, kWatchFactor * look.lane_rates[lane]);
+    look.plan.watches.push_back({look.lanes[lane], static_cast<uint64_t>(rate)});
+  }
+}
+
+bool Planner::IsDormant(const Look& look, const RangeView& view) const {
+  const double expected = ExpectedShare(look.state, view.bounds());
+  return expected > 0 && (!traffic_.informed() || traffic_.share(view.id()) < expected / 2);
 }
 
 void Planner::EvenOut(Look& look) {
-  std::vector<LaneBalancer::Move> moves = ChooseMoves(look);
-  std::string_view reason = "to even out the lanes";
-  if (moves.empty()) {
-    moves = CutLinks(look);
-    reason = "to keep lanes on few memory nodes";
+  const auto give = [&](const std::vector<LaneBalancer::Move>& moves, std::string_view reason) {
+    for (const LaneBalancer::Move& move : moves) {
+      if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
+      const RangeView& view = look.cluster_view.ranges[move.item];
+      paces_.at(view.id()).moved_at = look.now;
+      const LaneId& from = view.route.owner;
+      const char* why_closed = look.IsDrained(from) ? "to drain its node" : "as its node is slow";
+      Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
+      look.evens_out = true;
+    }
+    return !moves.empty();
+  };
+  const size_t calm_count_max =
+      std::max<size_t>({2, look.lanes.size() / 4, look.cluster_view.ranges.size() / 32});
+  const size_t urgent_count_max = std::max(calm_count_max, look.lanes.size());
+  if (look.open_lane_count < look.lanes.size()) {
+    const auto is_drained = [&](const RangeView& view) { return look.IsDrained(view.route.owner); };
+    for (const By by : {traffic_.informed() ? By::kShare : By::kCount, By::kExpectedShare}) {
+      if (give(Weigh(look, by, is_drained).EmptyClosedLanes(urgent_count_max), "")) return;
+      if (give(Weigh(look, by).EmptyClosedLanes(std::min(calm_count_max, budget_.left())), ""))
+        return;
+    }
   }
-  for (const LaneBalancer::Move& move : moves) {
-    if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
-    const RangeView& view = look.cluster_view.ranges[move.item];
-    paces_.at(view.id()).moved_at = look.now;
-    const LaneId& from = view.route.owner;
-    const char* why_closed = look.IsDrained(from) ? "to drain its node" : "as its node is slow";
-    Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
+  if (budget_.left() == 0) return;
+  if (!look.state.spreads.empty()) {
+    LaneBalancer balancer = Weigh(look, By::kExpectedShare);
+    const double tolerance = kToleranceMin * balancer.MeanLoad();
+    // An operator waits for these, and they carry next to nothing.
+    if (give(std::move(balancer).Even(tolerance, tolerance, urgent_count_max), "for a spread"))
+      budget_.Fill();
+  }
+  const size_t count_max = std::min(calm_count_max, budget_.left());
+  const std::string_view reason = "to even out the lanes";
+  if (!traffic_.informed()) {
+    give(Weigh(look, By::kCount).Even(HUGE_VAL, 0, count_max), reason);
+  } else if (!give(EvenByLoad(look, count_max), reason)) {
+    give(CutLinks(look), "to keep lanes on few memory nodes");
   }
 }
 
-std::vector<LaneBalancer::Move> Planner::ChooseMoves(const Look& look) {
-  const size_t count_max =
-      std::max<size_t>({2, look.lanes.size() / 4, look.cluster_view.ranges.size() / 32});
-  const size_t urgent_count_max = std::max(count_max, look.lanes.size());
-  const std::optional<Instant> uneven_since = std::exchange(uneven_since_, std::nullopt);
-  LaneBalancer balancer = Weigh(look, traffic_.idle() ? By::kCount : By::kRate);
-  if (look.open_lane_count < look.lanes.size()) {
-    auto moves = LaneBalancer(balancer).EmptyClosedLanes(urgent_count_max);
-    if (!moves.empty()) return moves;
+std::vector<LaneBalancer::Move> Planner::EvenByLoad(const Look& look, size_t count_max) {
+  // A lane's other ranges need not make way for a load that is about to be divided.
+  const bool is_cutting = look.now < std::max(cut_at_, heated_at_) + kCuttingTime;
+  const auto may_move = [&](const RangeView& view) {
+    return !is_cutting || look.now < paces_.at(view.id()).reshaped_at + kCuttingTime;
+  };
+  const LaneBalancer balancer = Weigh(look, By::kShare, may_move);
+  const double relative_tolerance = Tolerance(traffic_);
+  const double tolerance = relative_tolerance * balancer.MeanLoad();
+  if (!balancer.IsUneven(tolerance)) return {};
+  if (is_cutting || balancer.IsUneven(kToleranceMax * balancer.MeanLoad()))
+    count_max = std::min(std::max(count_max, look.lanes.size()), budget_.left());
+  auto moves = LaneBalancer(balancer).Even(tolerance, tolerance / 2, count_max);
+  if (!moves.empty() || is_cutting || relative_tolerance > kPieceToleranceMax ||
+      look.now < pieces_wanted_at_ + kTimeBetweenPieces) {
+    return moves;
   }
-  if (traffic_.idle()) {
-    if (look.now < loaded_at_ + kIdleTime) return {};
-    return std::move(balancer).Even(0, count_max);
+  for (const auto& [item, part] : balancer.FindPieces(tolerance, tolerance / 2)) {
+    const RangeId range = look.cluster_view.ranges[item].id();
+    // A quiet piece would be joined again.
+    if (part * traffic_.rate(range) < Traffic::kRateMin) continue;
+    paces_.at(range).piece_part = part;
+    pieces_wanted_at_ = look.now;
   }
-  loaded_at_ = look.now;
-  const double fair_load = traffic_.total_rate() / look.open_lane_count;
-  const bool links_matter = balancer.LinksMatter();
-  auto moves = LaneBalancer(balancer).Even(kUrgentSlack * fair_load, urgent_count_max);
-  if (!moves.empty() && links_matter) {
-    // A lane that stalls for a moment looks light.
-    moves = Seconded(look.cluster_view, moves,
-                     Weigh(look, By::kHigherRate).Even(kUrgentSlack * fair_load, urgent_count_max));
-  }
-  if (!moves.empty()) return moves;
-  const double slack = (links_matter ? kWideSlack : kLastingSlack) * fair_load;
-  moves = std::move(balancer).Even(slack, count_max);
-  if (moves.empty()) return {};
-  // Among many lanes, some pair is always that far apart for a moment.
-  auto lasting = Weigh(look, By::kLastingRate).Even(slack, count_max);
-  if (lasting.empty()) return {};
-  uneven_since_ = uneven_since.value_or(look.now);
-  if (look.now < *uneven_since_ + kLastingTime) return {};
-  return links_matter ? Seconded(look.cluster_view, moves, std::move(lasting)) : moves;
+  return {};
 }
 
 // An idle cluster stays still: links cost it nothing, and the next load may need other owners.
 std::vector<LaneBalancer::Move> Planner::CutLinks(const Look& look) {
   if (traffic_.idle() || look.now < links_cut_at_ + kTimeBetweenLinkCuts) return {};
   links_cut_at_ = look.now;
-  const double fair_load = traffic_.total_rate() / look.open_lane_count;
-  const double rate_min = kColdShare * traffic_.total_rate() / look.cluster_view.ranges.size();
+  const double share_min = kColdShare / static_cast<double>(look.cluster_view.ranges.size());
   const auto may_move = [&](const RangeView& view) {
     return view.IsWhole() && !replica_balancer_.IsMoving(view.id()) &&
-           traffic_.rate(view.id()) > rate_min && !traffic_.Ascends(view.id()) &&
+           traffic_.share(view.id()) > share_min && !traffic_.Ascends(view.id()) &&
            look.now >= paces_.at(view.id()).reshaped_at + kTimeBetweenMoves;
   };
-  return Weigh(look, By::kLastingRate, may_move)
-      .CutLinks(kWideSlack * fair_load, std::max<size_t>(2, look.cluster_view.ranges.size() / 64));
+  LaneBalancer balancer = Weigh(look, By::kShare, may_move);
+  const double tolerance = kToleranceMin * 3 / 4 * balancer.MeanLoad();
+  const size_t count_max = std::max<size_t>(2, look.cluster_view.ranges.size() / 64);
+  return std::move(balancer).CutLinks(tolerance, std::min(count_max, budget_.left()));
 }
 
 LaneBalancer Planner::Weigh(const Look& look, By by,
                             const std::function<bool(const RangeView&)>& may_move) const {
   LaneBalancer balancer;
-  const double fair_load = by == By::kCount ? 0 : traffic_.total_rate() / look.open_lane_count;
+  // The unit is the mean range.
+  const auto range_count = static_cast<double>(look.cluster_view.ranges.size());
+  const double idle_weight = std::max(kIdleWeight, 1 - traffic_.total_share());
+  const double fair_load = by == By::kShare ? range_count / look.open_lane_count : 0;
   for (const LaneId& lane_id : look.lanes) {
     balancer.AddLane(lane_id.node, look.IsClosed(lane_id),
-                     {strain_.strained(lane_id), strain_.handicap(lane_id) * fair_load,
-                      strain_.swamped(lane_id)});
+                     {strain_.strained(lane_id), strain_.handicap(lane_id) * fair_load});
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];
@@ -471,13 +550,15 @@ LaneBalancer Planner::Weigh(const Look& look, By by,
         (look.IsDrained(view.route.owner) ||
          (view.served->learner.empty() && look.now >= pace.moved_at + kTimeBetweenMoves &&
           !look.state.IsAssigned(view.bounds())));
-    const double lasting_rate = traffic_.lasting_rate(view.id());
-    double rate = by == By::kLastingRate ? lasting_rate : traffic_.rate(view.id());
-    // Just after a split, the lasting rate is still that of the whole.
-    if (by == By::kHigherRate && look.now >= pace.reshaped_at + kSplittingTime)
-      rate = std::max(rate, lasting_rate);
-    balancer.Add(*lane, {i, 1 + (by == By::kCount ? 0 : rate)}, replicas,
-                 movable && (!may_move || may_move(view)));
+    const double load = by == By::kCount   ? 1
+                        : by == By::kShare ? idle_weight + range_count * traffic_.share(view.id())
+                                           : range_count * ExpectedShare(look.state, view.bounds());
+    // A dormant range is moved only for its expected share, and counts for nothing by number.
+    const bool is_dormant = IsDormant(look, view);
+    if (load == 0 || (is_dormant && by == By::kCount)) continue;
+    balancer.Add(
+        *lane, {i, load}, replicas,
+        movable && is_dormant == (by == By::kExpectedShare) && (!may_move || may_move(view)));
   }
   return balancer;
 }
@@ -518,7 +599,7 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     const bool is_new_tail = traffic_.Ascends(view.id()) && age < kNewTailTime &&
                              view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
     // Copies are placed to suit their owners, so those settle first.
-    if (!is_new_tail && (age < kSplittingTime || !look.plan.takes.empty())) continue;
+    if (!is_new_tail && (look.plan.hurried || look.evens_out)) continue;
     const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
     candidates.push_back(
         {&view, is_new_tail, look.now - pace.owned_since, has_laggard, !traffic_.idle()});
@@ -528,7 +609,10 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
 
 void Planner::Give(Look& look, const RangeView& view, const LaneId& lane_id,
                    std::string_view reason) {
-  paces_.at(view.id()).busy_until = look.now + kStepTime;
+  Pace& pace = paces_.at(view.id());
+  pace.busy_until = look.now + kStepTime;
+  pace.given_to = lane_id;
+  if (view.served != nullptr) budget_.Spend();
   const wire::Take call{
       .range = view.route.range, .epoch = view.route.epoch, .optional = view.served != nullptr};
   look.plan.takes.push_back({lane_id, call, reason});

@@ -5,9 +5,11 @@
 
 #include "compute/planner/balance.h"
 #include "compute/planner/joins.h"
+#include "compute/planner/move_budget.h"
 #include "compute/planner/replica_balancer.h"
 #include "compute/planner/slow_nodes.h"
 #include "compute/planner/strain.h"
+#include "control/view/division.h"
 
 namespace weir::control {
 
@@ -25,6 +27,11 @@ struct Plan {
     // may be empty.
     std::string key;
     std::string ask_replica;
+    std::string_view reason;
+  };
+  struct Watch {
+    LaneId lane_id;
+    uint64_t rate = 0;  // See wire::AwaitLoad.
   };
 
   // Record this as the first range, unless the cluster has one or is formed.
@@ -32,6 +39,8 @@ struct Plan {
   bool mark_formed = false;
   std::vector<Take> takes;
   std::vector<Split> splits;
+  std::vector<Watch> watches;
+  std::vector<LaneId> samples;  // See wire::SampleLoad.
   Joins::Steps joins;
   Repairs::Steps repairs;
   std::vector<Route> routes_to_write;
@@ -44,7 +53,7 @@ struct Plan {
   bool unsettled = false;
   // It begins nothing and no range waits, so the next look can wait if looks are dear.
   bool quiet = false;
-  // A load is being spread, so as soon as its rates can be measured.
+  // A load is being cut up, so look again as soon as a step has ended. It needs no inventories.
   bool hurried = false;
 };
 
@@ -56,9 +65,10 @@ struct Plan {
 // then:
 //   1. gives the ranges that no lane serves an owner, where leases have not, and returns those
 //      that standbys have taken;
-//   2. splits those that are too large or too hot, and joins those that stay small (Joins);
-//   3. evens out the lanes, by Traffic, Strain and SlowNodes, and keeps their Links few
-//   (LaneBalancer);
+//   2. evens out the lanes, by Traffic, Strain and SlowNodes, and keeps their Links few
+//      (LaneBalancer), all within one MoveBudget;
+//   3. splits the ranges that are too large, cuts those that have or may get too much of the load
+//      (Division), and joins those that stay small (Joins);
 //   4. replaces copies that are lost (Repairs), and evens out the memory nodes (ReplicaBalancer);
 //   5. brings the range map in etcd up to date.
 class Planner {
@@ -79,9 +89,10 @@ class Planner {
         repairs_(options.replace_after),
         replica_balancer_(options.range_size, options.fixed_replicas) {}
 
-  // `etcd_heard_at` is when the latest call to etcd began, or Instant::min() if that failed.
+  // `etcd_heard_at` is when the latest call to etcd began, or Instant::min() if that failed. The
+  // samples are those that have come since the last look.
   Plan Decide(Instant now, const ClusterState& state, const Survey& survey,
-              Instant etcd_heard_at = Instant::max());
+              Instant etcd_heard_at = Instant::max(), std::span<const LoadSample> samples = {});
 
  private:
   // What keeps the steps on one range apart.
@@ -94,13 +105,17 @@ class Planner {
     Instant moved_at = Instant::min();
     Instant lacks_copy_since = Instant::max();
     int looks_unowned = 0;
+    bool is_hot = false;
+    std::optional<LaneId> given_to;  // By the step under way.
+    // To be cut off once a sample shows where: see LaneBalancer::FindPieces().
+    double piece_part = 0;
   };
   struct Look;
-  enum class By : uint8_t { kCount, kRate, kLastingRate, kHigherRate };
+  enum class By : uint8_t { kCount, kShare, kExpectedShare };
 
   void UpdatePaces(const Look& look);
   void NoteArrivals(const Look& look);
-  void ObserveStrain(const Look& look);
+  void ObserveStrain(Look& look);
   void Found(Look& look);
   void AdoptOrphans(Look& look);
   void ReturnRanges(Look& look);
@@ -110,8 +125,13 @@ class Planner {
   void SplitRanges(Look& look);
   bool IsOversized(const Look& look, const RangeView& view) const;
   bool IsHot(const Look& look, const RangeView& view) const;
+  // Empty if it needs none, or if a sample must first show where.
+  std::string FindLoadCut(Look& look, const RangeView& view);
+  void WatchLanes(Look& look) const;
+  // Whether it is placed for the load of a Spread, which has yet to come.
+  bool IsDormant(const Look& look, const RangeView& view) const;
   void EvenOut(Look& look);
-  std::vector<LaneBalancer::Move> ChooseMoves(const Look& look);
+  std::vector<LaneBalancer::Move> EvenByLoad(const Look& look, size_t count_max);
   std::vector<LaneBalancer::Move> CutLinks(const Look& look);
   void PlaceCopies(Look& look);
   std::vector<ReplicaBalancer::Candidate> FreeToSpread(const Look& look) const;
@@ -123,6 +143,7 @@ class Planner {
   Options options_;
   std::mt19937_64 random_;
   Traffic traffic_;
+  MoveBudget budget_;
   Strain strain_;
   SlowNodes slow_nodes_;
   Joins joins_;
@@ -131,10 +152,11 @@ class Planner {
   ByRange<Pace> paces_;
   std::map<std::string, Instant> greeted_at_;  // For the nodes that answer and have no range.
   std::vector<Instant> load_splits_;           // The recent ones, in order.
-  Instant loaded_at_ = Instant::min();
+  Instant cut_at_ = Instant::min();            // Of a hot range, or for a Spread.
+  Instant heated_at_ = Instant::min();         // When a range last became hot.
+  Instant pieces_wanted_at_ = Instant::min();
   Instant next_headroom_check_ = Instant::min();
   Instant links_cut_at_ = Instant::min();
-  std::optional<Instant> uneven_since_;
 };
 
 }  // namespace weir::control

@@ -22,10 +22,11 @@ void Print(Hosts& hosts, std::string_view phase) {
   const Hosts::Figures figures = hosts.Tally();
   fmt::print(
       "{:7} ranges {} links {:.1f} worst {:.1f} moves/min {:.1f} copied-GiB {:.1f} lane {:.2f} "
+      "lane-load {:.2f} "
       "unserved-% {:.2f} memory-load {:.2f} memory-bytes {:.2f}\n",
       phase, hosts.ranges.size(), figures.mean_links, figures.worst_links, figures.moves_a_minute,
-      figures.copied_gib, figures.busiest_lane, figures.unserved_percent, figures.busiest_memory,
-      figures.fullest_memory);
+      figures.copied_gib, figures.busiest_lane, figures.fullest_lane, figures.unserved_percent,
+      figures.busiest_memory, figures.fullest_memory);
 }
 
 // 20 compute and 40 memory nodes are loaded, rest, serve, lose one node at a time, and serve on.

@@ -223,7 +223,7 @@ TEST(Planner, SpreadsAFullLoadWithinSecondsAndThenRests) {
     trial.take_count = 0;
     trial.Run(60s, uniform);
     EXPECT_LE(trial.ranges.size(), 4 * lane_count);
-    EXPECT_LT(trial.HeaviestLaneShare() * lane_count, 1.3);
+    EXPECT_LT(trial.HeaviestLaneShare() * lane_count, 1.13);
     EXPECT_LE(trial.take_count, 1);
   }
 }
@@ -248,8 +248,13 @@ TEST(Planner, AscendingKeysDoNotRunAway) {
 TEST(Planner, NorDoAscendingKeysThatStayInUseForAWhile) {
   Trial trial(4, 4);
   uint64_t next = 0;
-  trial.Form().Run(120s, [&] { return Trial::Key(next++ + trial.random() % 5000); });
-  EXPECT_LE(trial.ranges.size(), 8);
+  const auto ascend = [&] { return Trial::Key(next++ + trial.random() % 5000); };
+  trial.Form().Run(2s, ascend);
+  // A sample cannot tell them from a surge, so they are cut up once.
+  const size_t count = trial.ranges.size();
+  EXPECT_LE(count, 40);
+  trial.Run(120s, ascend);
+  EXPECT_LE(trial.ranges.size(), count + 2);
 }
 
 TEST(Planner, AWanderingHotSpotMakesABoundedNumberOfRanges) {
@@ -263,11 +268,93 @@ TEST(Planner, SplitsAPrefixThatSuddenlyTakesHalfTheLoad) {
   Trial trial(2, 4);
   trial.Form().Run(10s, [&] { return trial.Uniform(); });
   trial.Run(5s, [&] { return trial.random() % 2 ? trial.Uniform() : "x" + trial.Uniform(); });
-  std::set<std::pair<std::string, uint32_t>> lanes;
-  for (auto it = trial.ranges.lower_bound("x"); it != trial.ranges.end(); ++it) {
-    lanes.emplace(it->second.route.owner.node, it->second.route.owner.lane);
+  EXPECT_GE(trial.OwnersFrom("x").size(), 4);
+}
+
+TEST(Planner, RelievesALaneOfASurgeWithinAFewLooks) {
+  Trial trial(4, 1);
+  trial.Form().Run(10s, [&] { return trial.Uniform(); });
+  trial.Run(kLookPause + 5 * kHurriedLookPause, [&] { return "x" + trial.Uniform(); });
+  EXPECT_EQ(trial.OwnersFrom("x").size(), 4);
+}
+
+TEST(Planner, TheBurstAfterAStallIsNoSurge) {
+  Trial trial(4, 1);
+  trial.Form().Run(40s, [&] { return trial.Uniform(); });
+  const size_t count = trial.ranges.size();
+  trial.take_count = 0;
+  for (const uint64_t factor : {0, 0, 0, 4, 1, 1, 1, 1}) {
+    for (int i = 0; i < 1000; ++i) {
+      const std::string key = trial.Uniform();
+      trial.Use(key, trial.At(key).route.owner.node == "c1" ? 100 * factor : 100);
+    }
+    trial.Look();
   }
-  EXPECT_GE(lanes.size(), 4);
+  EXPECT_EQ(trial.take_count, 0);
+  EXPECT_EQ(trial.ranges.size(), count);
+}
+
+TEST(Planner, SoonStopsChasingBusyKeysThatMoveEveryFewSeconds) {
+  Trial trial(4, 1);
+  trial.Form().Run(40s, [&] { return trial.Uniform(); });
+  const auto hop = [&](int count) {
+    for (int i = 0; i < count; ++i) {
+      const uint64_t spot = trial.random() % 1000 * (Trial::kKeyCount / 1000);
+      trial.Run(4s, [&] {
+        return trial.random() % 2 ? trial.Uniform() : Trial::Key(spot + trial.random() % 100'000);
+      });
+    }
+  };
+  hop(8);
+  const size_t count = trial.ranges.size();
+  trial.take_count = 0;
+  hop(15);
+  EXPECT_EQ(trial.ranges.size(), count);
+  EXPECT_LE(trial.take_count, 5) << "a single chase makes as many";
+}
+
+TEST(Planner, APauseInTheLoadMovesNothing) {
+  Trial trial(3, 1);
+  const auto skewed = [&] { return Trial::Key(trial.random() % (Trial::kKeyCount / 4)); };
+  trial.Form(12).Run(40s, skewed);
+  trial.take_count = 0;
+  trial.Run(30s);
+  trial.Run(10s, skewed);
+  EXPECT_EQ(trial.take_count, 0);
+}
+
+TEST(Planner, CutsAPieceOffIfNoWholeRangeWouldEvenOutTheLanes) {
+  Trial trial(4, 1);
+  trial.Form(7).Run(40s, [&] { return trial.Uniform(); });
+  EXPECT_LT(trial.HeaviestLaneShare() * 4, 1.1);
+  EXPECT_LE(trial.ranges.size(), 14);
+}
+
+TEST(Planner, KeepsAPrefixSpreadBesideAnotherLoadAndAsTheClusterGrows) {
+  Trial trial(4, 1, 8);
+  const auto uniform = [&] { return trial.Uniform(); };
+  trial.Form().Run(20s, uniform);
+  trial.state.spreads["x"] = *Spread::Parse("x", "0-9");
+  const auto expect_even = [&](double lane_count) {
+    const auto part = [&](const TestCluster::Range& range) {
+      return trial.state.spreads["x"].PartIn(range.route.range.bounds);
+    };
+    std::map<std::string, double> parts;
+    for (const auto& [start, range] : trial.ranges) parts[range.route.owner.node] += part(range);
+    for (const auto& [node, sum] : parts) EXPECT_NEAR(sum * lane_count, 1, 0.26) << node;
+    for (const auto& [node, share] : trial.Shares(part)) EXPECT_NEAR(share, 1, 0.35) << node;
+  };
+  trial.Run(6s, uniform);
+  expect_even(4);
+  for (int i = 4; i < 8; ++i) trial.Add({fmt::format("c{}", i), Role::kCompute});
+  trial.Run(30s, uniform);
+  expect_even(8);
+
+  const size_t count = trial.ranges.size();
+  trial.take_count = 0;
+  trial.Run(2s, [&] { return trial.random() % 2 ? trial.Uniform() : "x" + trial.Uniform(); });
+  EXPECT_EQ(trial.ranges.size(), count);
+  EXPECT_EQ(trial.take_count, 0);
 }
 
 TEST(Planner, SplitsASurgeEvenAmongManySmallRanges) {

@@ -2,9 +2,9 @@
 
 #include <cmath>
 #include <functional>
-#include <set>
 
 #include "common/base/lists.h"
+#include "control/view/division.h"
 
 namespace weir::control {
 namespace {
@@ -15,6 +15,7 @@ using Seconds = std::chrono::duration<double>;
 // A range weighs this share of a full one more than it holds. So small ones are spread by number,
 // and no copy moves for a few megabytes' sake.
 constexpr double kEmptyRangeShare = 1.0 / 16;
+constexpr double kEmptyRangeBytesMax = 64 * kMiB;
 
 // How far a move must leave its target below where its source was, as a share of a node's fair
 // relative load: to be made at once, and to be made at all, once that has lasted.
@@ -24,14 +25,9 @@ constexpr double kLastingSlack = 0.15;
 constexpr double kSwampedSlack = 1.5;
 constexpr Duration kLastingTime = 2s;
 
-// Copies are too dear to chase a passing load. So a range's load counts only as it lasts, while a
-// clear drop counts at once.
+// Copies are too dear to chase a passing load. So a large range's load counts only as it lasts,
+// while a drop counts at once.
 constexpr Seconds kLoadSettlingTime = 8s;
-constexpr double kDropFactor = 0.65;
-// A lane is stalled if this share of its ranges have between these shares of their lasting rates.
-constexpr double kStalledRangesMin = 0.75;
-constexpr double kStalledShareMin = 0.1;
-constexpr double kStalledShareMax = 0.9;
 
 // A crowded node sheds copies to nodes that stay emptier by this much.
 constexpr double kFillMargin = 0.1;
@@ -56,24 +52,6 @@ constexpr Duration kMovePatience = 30s;
 constexpr uint64_t kMoveBytesPerSecondMin = kMiB;
 
 bool IsCrowded(const Node& node) { return node.Fill() > Placement::kFillMax; }
-
-// Those of whose ranges most, and over two, have slowed down without falling idle. That says
-// more about their machines than about the load.
-std::set<Lane> StalledLanes(const ClusterView& cluster_view, const Traffic& traffic) {
-  absl::flat_hash_map<Lane, std::pair<size_t, size_t>> counts;
-  for (const RangeView& view : cluster_view.ranges) {
-    const double rate = traffic.rate(view.id());
-    const double usual = traffic.lasting_rate(view.id());
-    auto& [count, slow_count] = counts[LaneOf(view)];
-    ++count;
-    slow_count += rate < kStalledShareMax * usual && rate > kStalledShareMin * usual;
-  }
-  std::set<Lane> stalled;
-  for (const auto& [lane, count] : counts) {
-    if (count.second > 2 && count.second >= kStalledRangesMin * count.first) stalled.insert(lane);
-  }
-  return stalled;
-}
 
 }  // namespace
 
@@ -154,10 +132,11 @@ class ReplicaBalancer::Search {
 
   // The swaps that gain more than `slack`, to be given to Make().
   Swaps FindUneven(double slack) {
-    RelativeLoad least{1, 1};
+    RelativeLoad least{1, 1, 1};
     for (const Node* node : targets_) {
       least = {std::min(least.bytes, node->relative_load.bytes),
-               std::min(least.load, node->relative_load.load)};
+               std::min(least.load, node->relative_load.load),
+               std::min(least.expected, node->relative_load.expected)};
     }
     return Find(
         [=](const Range& range, const Node& from) {
@@ -218,7 +197,8 @@ class ReplicaBalancer::Search {
   // moved. That sum only falls, so evening out comes to an end.
   static double Gain(const Range& range, const RelativeLoad& from, const RelativeLoad& to) {
     const RelativeLoad& own = range.relative_load;
-    return own.Rate({from.bytes - to.bytes - own.bytes, from.load - to.load - own.load});
+    return own.Rate({from.bytes - to.bytes - own.bytes, from.load - to.load - own.load,
+                     from.expected - to.expected - own.expected});
   }
 
   // Whether the node does not overshoot its share when it gains the copy, or with -1, loses it.
@@ -308,7 +288,7 @@ class ReplicaBalancer::Search {
 Placement ReplicaBalancer::Review(Instant now, const ClusterState& state, const Survey& survey,
                                   const ClusterView& cluster_view, const Traffic& traffic) {
   Placement placement(state, survey);
-  WeighRanges(now, cluster_view, traffic, placement);
+  WeighRanges(now, state, cluster_view, traffic, placement);
   auto earlier = std::exchange(moves_, {});
   arrivals_.clear();
   std::erase_if(cooldowns_, [&](const auto& copy) { return copy.second <= now; });
@@ -343,38 +323,36 @@ Placement ReplicaBalancer::Review(Instant now, const ClusterState& state, const 
   return placement;
 }
 
-void ReplicaBalancer::WeighRanges(Instant now, const ClusterView& cluster_view,
-                                  const Traffic& traffic, Placement& placement) {
+void ReplicaBalancer::WeighRanges(Instant now, const ClusterState& state,
+                                  const ClusterView& cluster_view, const Traffic& traffic,
+                                  Placement& placement) {
   loads_.Follow(cluster_view);
-  if (!traffic.idle()) {
-    const double kept = std::exp(-Seconds(now - weighed_at_) / kLoadSettlingTime);
-    // Among few nodes, a lane that stalls lightens them all alike.
-    const std::set<Lane> stalled = std::ssize(placement.nodes()) > Links::kWanted
-                                       ? StalledLanes(cluster_view, traffic)
-                                       : std::set<Lane>();
-    double lasting = 0;  // The upper part of a split starts from what the whole had.
-    for (const RangeView& view : cluster_view.ranges) {
-      std::optional<double>& load = loads_.at(view.id());
-      lasting = load.value_or(lasting);
-      if (load && stalled.contains(LaneOf(view))) continue;
-      const double share = traffic.rate(view.id()) / traffic.total_rate();
-      // An ascending load moves on by itself, and the other ranges must not flee from it.
-      const double staying = traffic.Ascends(view.id()) ? 0 : share;
-      load = share < kDropFactor * lasting ? share : std::lerp(staying, lasting, kept);
-    }
+  const double kept = std::exp(-Seconds(now - std::exchange(weighed_at_, now)) / kLoadSettlingTime);
+  const double empty_size = std::min<double>(kEmptyRangeShare * range_size_, kEmptyRangeBytesMax);
+  std::vector<RelativeLoad> shares;
+  double total_size = 1;
+  double lasting = 0;  // The upper part of a split starts from what the whole had.
+  for (const RangeView& view : cluster_view.ranges) {
+    std::optional<double>& load = loads_.at(view.id());
+    lasting = load.value_or(lasting);
+    const double share = traffic.share(view.id());
+    // An ascending load moves on by itself, and the other ranges must not flee from it.
+    const bool ascends = traffic.Ascends(view.id());
+    const bool counts_at_once = share < lasting || (view.bytes() <= empty_size && !ascends);
+    load = counts_at_once ? share : std::lerp(ascends ? 0 : share, lasting, kept);
+    const double expected = ExpectedShare(state, view.bounds());
+    shares.push_back({view.bytes() + (expected > 0 ? 0 : empty_size), *load, expected});
+    total_size += shares.back().bytes;
   }
-  weighed_at_ = now;
-  const auto size = [&](const RangeView& view) {
-    return view.bytes() + kEmptyRangeShare * range_size_;
-  };
-  double total_size = 0;
-  for (const RangeView& view : cluster_view.ranges) total_size += size(view);
+  // A few bytes in a Spread's ranges are not worth evening out.
+  total_size = std::max(total_size, empty_size * cluster_view.ranges.size());
   const double set_count =
       static_cast<double>(std::ranges::count(placement.nodes(), false, &Node::draining)) /
       kReplicaCount;
-  for (const RangeView& view : cluster_view.ranges) {
-    placement.Weigh(
-        view, {size(view) / total_size * set_count, loads_.at(view.id()).value_or(0) * set_count});
+  for (size_t i = 0; i < shares.size(); ++i) {
+    const auto& [size, load, expected] = shares[i];
+    placement.Weigh(cluster_view.ranges[i],
+                    {size / total_size * set_count, load * set_count, expected * set_count});
   }
 }
 
@@ -386,7 +364,10 @@ void ReplicaBalancer::Start(Instant now, Placement& placement,
   if (only_zones_) return;
   search.PlaceTails();
   search.Shed();
+  is_relieving_ = !moves_.empty() && is_relieving_;
+  const size_t move_count = moves_.size();
   search.Make(search.FindUneven(kUrgentSlack));
+  is_relieving_ |= moves_.size() > move_count;
   Search::Swaps swaps = search.FindUneven(kLastingSlack);
   if (swaps.list.empty()) search.CutLinks();
   if (swaps.list.empty() && moves_.empty()) return;

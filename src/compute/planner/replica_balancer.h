@@ -37,6 +37,8 @@ class ReplicaBalancer {
   void AddSteps(const ClusterView& cluster_view, std::vector<Repairs::Reconfigure>& reconfigures);
 
   bool IsMoving(RangeId range) const { return moves_.contains(range); }
+  // Whether some node has far more than its share, and copies are leaving it.
+  bool is_relieving() const { return is_relieving_ && !moves_.empty(); }
   // Whether the next look should come soon.
   bool restless() const { return !moves_.empty() || !cooldowns_.empty() || uneven_since_; }
 
@@ -53,15 +55,16 @@ class ReplicaBalancer {
   };
   class Search;
 
-  void WeighRanges(Instant now, const ClusterView& cluster_view, const Traffic& traffic,
-                   Placement& placement);
+  void WeighRanges(Instant now, const ClusterState& state, const ClusterView& cluster_view,
+                   const Traffic& traffic, Placement& placement);
 
   uint64_t range_size_;
   bool only_zones_;
   std::map<RangeId, Move> moves_;
   std::map<std::string, Arrivals, std::less<>> arrivals_;
   std::map<std::pair<RangeId, std::string>, Instant> cooldowns_;  // When a new copy may move on.
-  // Shares of all load. They stay while the cluster idles, so that a pause moves nothing.
+  bool is_relieving_ = false;
+  // Shares of all load.
   ByRange<std::optional<double>> loads_;
   Instant weighed_at_;
   Instant next_dear_search_;  // For large copies that should follow their owners.

@@ -8,20 +8,23 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
-constexpr Seconds kSmoothingTime = 3s;
+constexpr Seconds kSmoothingTime = 10s;
 // So that one stall does not make a node slow.
-constexpr Milliseconds kRiseMax = 10ms;
-// A node is slow beyond so many times the median round trip, if that leaves a write little slack.
-constexpr double kMedianFactor = 1.5;
-constexpr double kSlowMsMin = 8;
-// At most one node in so many, which adds a quarter to the others' load.
-constexpr size_t kNodesPerShunned = 5;
+constexpr Milliseconds kRiseMax = 30ms;
+// A node is slow beyond so many times the median round trip, if that makes most of its writes
+// late. Short of that, its load costs the others more than it costs this one.
+constexpr double kMedianFactor = 2;
+constexpr double kSlowMsMin = 20;
+constexpr double kWellMsMin = 4;
+// At most one node in so many, which adds a ninth to the others' load.
+constexpr size_t kNodesPerShunned = 10;
 // No node is added once the median one is this busy, and all return if it is that busy.
 constexpr double kBusyShareToShunMax = 0.5;
 constexpr double kBusyShareMax = 0.6;
 // Until a node may give its place to another, and until it returns anyway if it seems well.
-constexpr Duration kShunTimeMin = 20s;
+constexpr Duration kShunTimeMin = 2min;
 constexpr Duration kShunTime = 5min;
+constexpr Duration kRestTime = 20s;
 
 }  // namespace
 
@@ -74,7 +77,7 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
                         bool has_headroom) {
   Measure(now, state, survey);
   const double slow_ms = std::max(kSlowMsMin, kMedianFactor * Median(&Node::round_trip_ms));
-  const double well_ms = std::max(kSlowMsMin / 2, Median(&Node::survey_ms));
+  const double well_ms = std::max(kWellMsMin, Median(&Node::survey_ms));
   const double busy_share = Median(&Node::busy_share);
   has_headroom &= busy_share <= kBusyShareMax;
   const size_t count_max = has_headroom ? nodes_.size() / kNodesPerShunned : 0;
@@ -103,7 +106,7 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
     }
   }
   // If the rest could not carry the load, shunning again at once would only overload them again.
-  if (!has_headroom) rests_until_ = now + kShunTimeMin;
+  if (!has_headroom) rests_until_ = now + kRestTime;
   if (slowest != nullptr && count < count_max && now >= rests_until_ &&
       busy_share <= kBusyShareToShunMax) {
     slowest->shunned_at = now;

@@ -11,7 +11,7 @@ using testing::IsEmpty;
 struct SlowNodesTest : testing::Test {
   SlowNodesTest() {
     SetAll(trial.distances, 5ms);
-    trial.Form(40).Run(10s);
+    trial.Form(80).Run(10s);
     Serve(10s);
     trial.take_count = 0;
   }
@@ -22,7 +22,7 @@ struct SlowNodesTest : testing::Test {
 
   void Serve(Duration time) {
     for (const Instant end = trial.now + time; trial.now < end; trial.Look()) {
-      for (const auto& [start, range] : trial.ranges) trial.Use(start, 2500);
+      for (const auto& [start, range] : trial.ranges) trial.Use(start, 1250);
     }
   }
 
@@ -34,13 +34,15 @@ struct SlowNodesTest : testing::Test {
     return nodes;
   }
 
-  static constexpr int kNodeCount = 10;
+  static constexpr int kNodeCount = 20;
   Trial trial{kNodeCount, 1};
 };
 
 TEST_F(SlowNodesTest, ASlowNodeIsEmptiedAndReturnsMinutesAfterItsRecovery) {
-  trial.distances["c1"] = 15ms;
+  trial.distances["c1"] = 45ms;
   Serve(3s);
+  EXPECT_EQ(trial.take_count, 0) << "it may be a short spell";
+  Serve(5s);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
   trial.distances["c1"] = 3ms;
   Serve(4min);
@@ -50,7 +52,7 @@ TEST_F(SlowNodesTest, ASlowNodeIsEmptiedAndReturnsMinutesAfterItsRecovery) {
 }
 
 TEST_F(SlowNodesTest, OneThatStaysSlowStaysEmpty) {
-  trial.distances["c1"] = 15ms;
+  trial.distances["c1"] = 45ms;
   Serve(6min);
   EXPECT_EQ(trial.take_count, 4);
 }
@@ -63,27 +65,36 @@ TEST_F(SlowNodesTest, NothingMovesForOneStallOrWhereAllAreSlow) {
   EXPECT_EQ(trial.take_count, 0);
 }
 
-TEST_F(SlowNodesTest, OnlyAFifthAreEmptiedAndARecoveredOneYieldsItsPlace) {
-  trial.distances["c1"] = trial.distances["c2"] = 15ms;
-  trial.distances["c3"] = 10ms;
+TEST_F(SlowNodesTest, OneWhoseWritesAreStillInTimeKeepsItsRanges) {
+  trial.distances["c1"] = 15ms;
+  Serve(1min);
+  EXPECT_EQ(trial.take_count, 0);
+}
+
+TEST_F(SlowNodesTest, OnlyATenthAreEmptiedAndARecoveredOneYieldsItsPlace) {
+  trial.distances["c1"] = trial.distances["c2"] = 45ms;
+  trial.distances["c3"] = 30ms;
   Serve(1min);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2"));
   trial.distances["c1"] = 3ms;
-  Serve(15s);
+  Serve(45s);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2")) << "each change scatters ranges";
+  Serve(30s);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3"));
 }
 
 TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
   trial.busy_percent = 70;
   Serve(20s);
-  trial.distances["c1"] = 15ms;
+  trial.distances["c1"] = 45ms;
   Serve(20s);
   EXPECT_EQ(trial.take_count, 0);
 }
 
 TEST_F(SlowNodesTest, ASlowNodeReturnsIfTheRestCannotKeepUp) {
-  trial.distances["c1"] = 15ms;
-  Serve(3s);
+  trial.distances["c1"] = 45ms;
+  Serve(8s);
+  ASSERT_THAT(EmptyNodes(), ElementsAre("c1"));
   SetAll(trial.delays, 30ms);
   Serve(5s);
   EXPECT_THAT(EmptyNodes(), IsEmpty());

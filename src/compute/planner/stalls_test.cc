@@ -45,6 +45,40 @@ TEST_F(StallsTest, RangesStayWithTheirStandbyUntilBothLanesAreCalm) {
   EXPECT_EQ(Owners(), before);
 }
 
+// In an overload lanes lose all their ranges at random, and whenever they get over two at once.
+TEST(Stalls, MovesThatMakeLanesLoseRangesComeToAnEnd) {
+  Trial trial(6, 1);
+  trial.Form(180).Run(60s);
+  const auto lose_ranges = [&](const std::string& node) {
+    for (auto& [start, range] : trial.ranges) {
+      if (range.route.owner.node != node) continue;
+      const LaneId home = range.home.value_or(range.route.owner);
+      const size_t standby = (std::stoul(node.substr(1)) + 1 + trial.random() % 2) % 6;
+      trial.Give(start, {fmt::format("c{}", standby)});
+      if (range.route.owner != home) range.home = home;
+    }
+  };
+  size_t step_count = 0;
+  const auto look = [&](bool is_overloaded) {
+    std::map<std::string, int> gains;
+    for (const Plan::Take& take : trial.Look().takes) ++gains[take.lane_id.node];
+    if (is_overloaded) gains[fmt::format("c{}", trial.random() % 6)] = 100;
+    for (const auto& [node, count] : gains) {
+      step_count += count;
+      if (is_overloaded && count > 2) lose_ranges(node);
+    }
+  };
+  for (int i = 0; i < 25; ++i) look(/*is_overloaded=*/true);
+  trial.take_count = 0;
+  for (int i = 0; i < 50; ++i) look(/*is_overloaded=*/true);
+  EXPECT_LE(trial.take_count, 15) << "in ten seconds";
+  for (int i = 0; i < 150; ++i) look(/*is_overloaded=*/false);
+  step_count = 0;
+  for (int i = 0; i < 50; ++i) look(/*is_overloaded=*/false);
+  EXPECT_EQ(step_count, 0);
+  for (const auto& [node, count] : trial.CountByNode()) EXPECT_EQ(count, 30) << node;
+}
+
 // The others would get its load, and stall in their turn.
 TEST_F(StallsTest, OneOfFewLanesKeepsItsRangesWhileItKeepsUp) {
   trial.stall_ages_ms["c1"].assign(8, 500);

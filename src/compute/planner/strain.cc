@@ -20,13 +20,8 @@ constexpr double kQueueMsMax = 10;
 constexpr double kHandicapPerSecond = 0.05;
 constexpr double kHandicapMax = 0.6;
 constexpr Seconds kFadingTime = 3min;
-constexpr Seconds kSwampingTime = 4s;
 
 }  // namespace
-
-bool Strain::swamped(const LaneId& lane_id) const {
-  return lanes_.at({lane_id.node, lane_id.lane}).saturated_for >= kSwampingTime;
-}
 
 void Strain::Observe(Instant now, const Survey& survey,
                      absl::FunctionRef<bool(const LaneId&)> is_busy) {
@@ -62,8 +57,6 @@ void Strain::Observe(Instant now, const Survey& survey,
     lane.handicap =
         overloaded ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
                    : lane.handicap * std::exp(-elapsed / kFadingTime);
-    lane.saturated_for =
-        lane.handicap >= kHandicapMax && overloaded ? lane.saturated_for + elapsed : 0s;
   }
   has_headroom_ = 3 * behind_count <= busy_count;
 }

@@ -15,7 +15,7 @@ class Strain {
   // Only lanes for which `is_busy` holds can be strained.
   void Observe(Instant now, const Survey& survey, absl::FunctionRef<bool(const LaneId&)> is_busy);
 
-  // These three require a lane that answered the last survey.
+  // These two require a lane that answered the last survey.
   bool strained(const LaneId& lane_id) const {
     return lanes_.at({lane_id.node, lane_id.lane}).strained;
   }
@@ -24,8 +24,6 @@ class Strain {
   double handicap(const LaneId& lane_id) const {
     return lanes_.at({lane_id.node, lane_id.lane}).handicap;
   }
-  // Whether it stays strained though its handicap can grow no more.
-  bool swamped(const LaneId& lane_id) const;
   // Whether most of the busy lanes keep up with their input.
   bool has_headroom() const { return has_headroom_; }
 
@@ -36,7 +34,6 @@ class Strain {
     double queue_ms = 0;   // How long it has been behind its input, smoothed.
     bool strained = false;
     double handicap = 0;
-    std::chrono::duration<double> saturated_for{};
   };
 
   std::map<std::pair<std::string, uint32_t>, Lane> lanes_;

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include <deque>
+#include <random>
 #include <set>
 
 #include "common/base/lists.h"
@@ -20,6 +22,7 @@ struct TestCluster {
     std::vector<std::string> recent_keys;
     std::string learner;
     std::optional<LaneId> home;
+    uint64_t counted = 0;  // Of its operations, by TakeSamples().
   };
 
   TestCluster(int compute_count, uint32_t lanes, int memory_count = 3) {
@@ -40,6 +43,8 @@ struct TestCluster {
     Range& range = At(key);
     range.operations += operations;
     range.bytes += operations * bytes_each;
+    uses.push_back(key);
+    if (uses.size() > kUseCountMax) uses.pop_front();
     range.recent_keys.push_back(key);
     if (range.recent_keys.size() > 128) range.recent_keys.erase(range.recent_keys.begin());
   }
@@ -123,6 +128,39 @@ struct TestCluster {
     return reply;
   }
 
+  // Of the lane's latest uses. With `is_uniform` it draws them from its keys, and must have some.
+  LoadSample Sample(const LaneId& lane_id) {
+    std::vector<std::string> groups;
+    for (auto use = uses.rbegin(); use != uses.rend() && groups.size() < 1024; ++use) {
+      if (At(*use).route.owner == lane_id) groups.emplace_back(GroupOf(*use));
+    }
+    std::ranges::reverse(groups);
+    while (is_uniform && groups.size() < 1024) {
+      if (std::string key = Key(dice() % kKeyCount); At(key).route.owner == lane_id)
+        groups.push_back(std::move(key));
+    }
+    const double rate = lane_rates[{lane_id.node, lane_id.lane}];
+    return {lane_id,
+            {wire::SampleLoad::SlicesOf(groups), static_cast<uint32_t>(100 * rate / kLaneRateMax)}};
+  }
+
+  // What the last plan asked for, and the lanes whose load it had watched and that has risen.
+  std::vector<LoadSample> TakeSamples(Duration since_last) {
+    lane_rates.clear();
+    for (auto& [start, range] : ranges) {
+      lane_rates[{range.route.owner.node, range.route.owner.lane}] +=
+          (range.operations - std::exchange(range.counted, range.operations)) / (since_last / 1.0s);
+    }
+    std::vector<LoadSample> samples;
+    for (const auto& [lane, rate] : lane_rates) {
+      const LaneId lane_id{lane.first, lane.second};
+      const auto watch = std::ranges::find(watches, lane_id, &Plan::Watch::lane_id);
+      if (Has(lanes_to_sample, lane_id) || (watch != watches.end() && rate > watch->rate))
+        samples.push_back(Sample(lane_id));
+    }
+    return samples;
+  }
+
   // One member a look.
   void Reconfigure(const wire::Reconfigure& call) {
     Range& range = std::ranges::find(ranges, call.range, [](const auto& at) {
@@ -141,6 +179,8 @@ struct TestCluster {
   }
 
   void Obey(const Plan& plan) {
+    watches = plan.watches;
+    lanes_to_sample = plan.samples;
     if (plan.first_range) state.record->first_range = plan.first_range;
     state.record->formed |= plan.mark_formed;
     for (const Plan::Take& take : plan.takes) {
@@ -165,6 +205,15 @@ struct TestCluster {
     return Key((std::stoull("0" + bounds.start) + end) / 2);
   }
 
+  static constexpr size_t kUseCountMax = 10'000;
+  static constexpr double kLaneRateMax = 130'000;
+
+  std::deque<std::string> uses;
+  bool is_uniform = false;
+  std::mt19937_64 dice;
+  std::vector<Plan::Watch> watches;
+  std::vector<LaneId> lanes_to_sample;
+  std::map<std::pair<std::string, uint32_t>, double> lane_rates;
   uint64_t pool_size = kGiB;
   std::map<std::string, uint64_t> disk_limits;
   std::map<std::string, uint64_t> devices;    // The sizes of those without a limit.

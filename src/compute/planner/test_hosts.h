@@ -16,8 +16,9 @@ class Hosts : public Trial {
   // nodes against their mean.
   struct Figures {
     double mean_links = 0;
-    double worst_links = 0;  // The mean of each look's worst, as are the next three.
+    double worst_links = 0;  // The mean of each look's worst, as are the next four.
     double busiest_lane = 0;
+    double fullest_lane = 0;  // Against the mean of those that have ranges.
     double busiest_memory = 0;
     double fullest_memory = 0;
     double unserved_percent = 0;
@@ -30,6 +31,7 @@ class Hosts : public Trial {
       : Trial(compute_count, lanes, 2 * compute_count) {
     planner = Planner({.range_size = 256 * kMiB, .seed = seed});
     random.seed(seed);
+    is_uniform = true;
     for (int i = 0; i < compute_count; ++i) {
       const double speed = std::lerp(1, spread, Chance()) * 2 / (1 + spread);
       hosts_[fmt::format("c{}", i)].capacity = 1.4 * kRateEach * speed;
@@ -49,11 +51,11 @@ class Hosts : public Trial {
       if (Chance() < false_alarms_a_second * kLookSeconds) FailOver(At(Uniform()));
       if (restless) Disturb();
       now += kLookPause;
-      Plan plan = planner.Decide(now, state, TakeSurvey());
+      Plan plan = planner.Decide(now, state, TakeSurvey(), Instant::max(), TakeSamples(kLookPause));
       DelayCopies(plan.repairs.reconfigures);
       Obey(plan);
       take_count += plan.takes.size();
-      Sample();
+      TakeFigures();
     }
   }
 
@@ -81,6 +83,7 @@ class Hosts : public Trial {
     return {sums.mean_links / looks,
             sums.worst_links / looks,
             sums.busiest_lane / looks,
+            sums.fullest_lane / looks,
             sums.busiest_memory / looks,
             sums.fullest_memory / looks,
             sums.unserved_percent / looks,
@@ -205,13 +208,14 @@ class Hosts : public Trial {
     });
   }
 
-  void Sample() {
+  void TakeFigures() {
     const auto most = [](const std::map<std::string, double>& shares) {
       return std::ranges::max(shares | std::views::values);
     };
     ++look_count_;
     sums_.mean_links += MeanLinks();
     sums_.worst_links += WorstLinks();
+    sums_.fullest_lane += HeaviestLaneShare() * LinkCounts(/*by_lane=*/true).size();
     sums_.busiest_memory += most(Shares(ShareOf));
     sums_.fullest_memory += most(ByteShares());
   }

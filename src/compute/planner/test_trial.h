@@ -10,23 +10,28 @@
 namespace weir::control {
 
 inline constexpr Duration kLookPause = 200ms;
+inline constexpr Duration kHurriedLookPause = 40ms;
 inline constexpr uint64_t kRangeSize = 64 * kMiB;
 
 struct Trial : TestCluster {
   using TestCluster::TestCluster;
 
-  Plan Look() {
-    now += kLookPause;
-    Plan plan = planner.Decide(now, state, TakeSurvey(), std::min(now, etcd_heard_until));
+  Plan Look(Duration pause = kLookPause) {
+    now += pause;
+    Plan plan = planner.Decide(now, state, TakeSurvey(), std::min(now, etcd_heard_until),
+                               TakeSamples(pause));
     Obey(plan);
     take_count += plan.takes.size();
+    is_hurried = plan.hurried;
     return plan;
   }
 
   // 500,000 operations a second, in few enough bunches for the rates to be noisy.
   void Run(Duration time, const std::function<std::string()>& next_key = nullptr) {
-    for (const Instant end = now + time; now < end; Look()) {
-      for (int i = 0; next_key && i < 1000; ++i) Use(next_key(), 100, bytes_per_operation);
+    for (const Instant end = now + time; now < end;) {
+      const Duration pause = is_hurried ? kHurriedLookPause : kLookPause;
+      for (int i = 0; next_key && i < pause / 200us; ++i) Use(next_key(), 100, bytes_per_operation);
+      Look(pause);
     }
   }
 
@@ -43,6 +48,14 @@ struct Trial : TestCluster {
     std::map<std::string, int> counts;
     for (const auto& [start, range] : ranges) counts[range.route.owner.node] += range.served;
     return counts;
+  }
+
+  // Of the ranges that have keys from there on.
+  std::set<std::pair<std::string, uint32_t>> OwnersFrom(const std::string& key) const {
+    std::set<std::pair<std::string, uint32_t>> lanes;
+    for (auto it = std::prev(ranges.upper_bound(key)); it != ranges.end(); ++it)
+      lanes.emplace(it->second.route.owner.node, it->second.route.owner.lane);
+    return lanes;
   }
 
   // Of a uniform load.
@@ -104,6 +117,7 @@ struct Trial : TestCluster {
   Planner planner{{.range_size = kRangeSize, .seed = 1}};
   Instant now = Instant() + 1h;
   Instant etcd_heard_until = Instant::max();
+  bool is_hurried = false;
   size_t take_count = 0;
   uint64_t bytes_per_operation = 0;
   std::mt19937_64 random{1};

@@ -19,6 +19,7 @@ const std::string kRoutePrefix = kKeyPrefix + "ranges/";
 const std::string kRecoveryOrderPrefix = kKeyPrefix + "decrees/";
 const std::string kAssignmentPrefix = kKeyPrefix + "pins/";
 const std::string kDrainPrefix = kKeyPrefix + "drains/";
+const std::string kSpreadPrefix = kKeyPrefix + "spreads/";
 const std::string kWaitingPrefix = kKeyPrefix + "waiting/";
 
 std::string Versioned(json value) {
@@ -118,6 +119,12 @@ Route ParseRoute(const json& value) {
           {owner.at("node"), owner.at("lane"), owner.at("address")}};
 }
 
+Spread ParseSpread(const std::string& prefix, const json& value) {
+  Spread spread{prefix, Unhex(value.at("alphabet_hex"))};
+  if (!spread.IsValid()) throw std::invalid_argument("bad prefix or alphabet");
+  return spread;
+}
+
 std::string ParseNode(const json& value) { return value.at("node"); }
 
 template <class Map, class Parser>
@@ -153,6 +160,9 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     Update(assignments, Unhex(key.substr(kAssignmentPrefix.size())), value, ParseNode);
   } else if (key.starts_with(kDrainPrefix)) {
     Update(drains, key.substr(kDrainPrefix.size()), value, ParseNode);
+  } else if (key.starts_with(kSpreadPrefix)) {
+    const std::string prefix = Unhex(key.substr(kSpreadPrefix.size()));
+    Update(spreads, prefix, value, [&](const json& one) { return ParseSpread(prefix, one); });
   } else if (key.starts_with(kWaitingPrefix)) {
     Update(waiting, key.substr(kWaitingPrefix.size()), value, ParseRecord);
   }
@@ -178,6 +188,11 @@ std::string RecoveryOrderKey(const Bounds& bounds) {
   return kRecoveryOrderPrefix + Hex(bounds.start) + "-" + Hex(bounds.end);
 }
 std::string AssignmentKey(std::string_view key) { return kAssignmentPrefix + Hex(key); }
+std::string SpreadKey(std::string_view prefix) { return kSpreadPrefix + Hex(prefix); }
+
+std::string ToValue(const Spread& spread) {
+  return Versioned({{"alphabet_hex", Hex(spread.alphabet)}});
+}
 
 std::string ToValue(const ClusterRecord& record) {
   json value = {{"id", record.id},

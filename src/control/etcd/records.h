@@ -13,6 +13,7 @@
 
 #include "common/base/level.h"
 #include "control/etcd/lineage.h"
+#include "control/etcd/spread.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route.h"
 
@@ -78,6 +79,8 @@ struct ClusterState {
   std::map<std::string, std::string> assignments;
   // The nodes that are to be emptied, and to get nothing new.
   std::map<std::string, std::string> drains;
+  // By prefix, from `weir spread`.
+  std::map<std::string, Spread> spreads;
   // The digest of the memory nodes' disks for which the change feed's log was last repaired.
   std::string feed_disks;
   // The memory nodes that wait for `weir init`, with what their folders say.
@@ -112,6 +115,7 @@ std::string WaitingKey(const std::string& name);
 std::string RouteKey(RangeId range);
 std::string RecoveryOrderKey(const Bounds& bounds);
 std::string AssignmentKey(std::string_view key);
+std::string SpreadKey(std::string_view prefix);
 
 nlohmann::json ToJson(const Member& member);
 nlohmann::json ToJson(const Route& route);
@@ -120,6 +124,7 @@ std::string ToValue(const ClusterRecord& record);
 std::string ToValue(const Member& member);
 std::string ToValue(const Route& route);
 std::string ToValue(const RecoveryId& recovery);
+std::string ToValue(const Spread& spread);
 std::string RecoveryOrderValue(Epoch epoch);
 std::string FeedValue(const std::string& disks);
 // The value of the keys that only name a node: liveness, the planner, assignments and drains.

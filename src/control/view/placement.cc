@@ -133,6 +133,7 @@ void Placement::Bear(Node& node, const RangeView& view, int sign) {
   const RelativeLoad relative_load = RelativeLoadOf(view);
   node.relative_load.bytes += sign * relative_load.bytes;
   node.relative_load.load += sign * relative_load.load;
+  node.relative_load.expected += sign * relative_load.expected;
   links_[view.route.owner.node].Add(node.number, sign);
   lane_links_[LaneOf(view)].Add(node.number, sign);
 }

@@ -16,10 +16,12 @@ inline Lane LaneOf(const RangeView& view) { return {view.route.owner.node, view.
 struct RelativeLoad {
   double bytes = 0;
   double load = 0;
+  double expected = 0;  // The load of a Spread.
 
   // How heavy a node is for this copy: its bytes matter to a large one and its load to a busy one.
   double Rate(const RelativeLoad& node) const {
-    return bytes + load > 0 ? (bytes * node.bytes + load * node.load) / (bytes + load) : 0;
+    const double sum = bytes + load + expected;
+    return sum > 0 ? (bytes * node.bytes + load * node.load + expected * node.expected) / sum : 0;
   }
 };
 
