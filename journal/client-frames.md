@@ -90,7 +90,7 @@ timed in a busier loop. The profile is flat: apart from copies, at 6%, no functi
 the workload with its checker a quarter, and the kernel 15%.
 
 **At full size, frames are small.** On 20 + 40 machines with 1.8 million writes/s, the proxies sent 4.5 million attempts a second in 1.2 million frames: 3.7 in each.
-A frame closes at the end of its turn, though a busy loop sends only once in several turns. Writes, lookups and sheddable calls also have frames of their own.
+A frame closes at the end of its turn, and a lane made about two for each owner lane in a turn. But it sent only once in three turns.
 So few answers come together, their misses do not overlap, and handing them out leads the library's profile there. A frame should stay open until its connection
 sends. That needs a call from the stream just before, and the frame must then be dated again, as a held one is.
 

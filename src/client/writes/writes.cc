@@ -125,7 +125,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void Begin() override { writes_.Begin(*this); }
 
   bool Prepare(Link& link, Needs& needs) override {
-    WEIR_CHECK(fate_ != Fate::kUnknown && timing_ != Timing::kResent);
+    WEIR_CHECK(fate_ != Fate::kUnknown);
+    WEIR_CHECK(timing_ != Timing::kResent);
     const bool is_dated = TryToDate(link);
     if (!in_doubt() && outlook_ == Outlook::kFenced) return GiveUpSoon();
     if (!is_dated || (timing_ == Timing::kBornAnew && writes_.resent_size_ >= kResentSizeMax) ||
@@ -289,8 +290,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void ForeseeAnswer() override {
     completion_.Foresee(tag_);
     behind_ != nullptr ? behind_->PrefetchLinks() : writes_.chain_ends_.prefetch(chain());
-    if (lower_ != nullptr) PrefetchLine(&lower_->higher_);
-    if (higher_ != nullptr) PrefetchLine(&higher_->lower_);
+    if (lower_ != nullptr) PrefetchLine(static_cast<void*>(&lower_->higher_));
+    if (higher_ != nullptr) PrefetchLine(static_cast<void*>(&higher_->lower_));
   }
 
   void OnAnswer(Link& link, Code code, std::string_view body) override {
@@ -570,7 +571,8 @@ void Writes::RaiseNumbersPast(std::string_view stale_detail) {
 void Writes::Renumber(Write& first) {
   ReadClock();
   for (Write* write = &first; write != nullptr; write = write->behind_) {
-    WEIR_CHECK(write->fate_ == Write::Fate::kUnlogged && !write->is_on_its_way());
+    WEIR_CHECK(write->fate_ == Write::Fate::kUnlogged);
+    WEIR_CHECK(!write->is_on_its_way());
     Unlist(*write);
     Number(*write);
     if (write->demand_ == Write::Demand::kNewNumber) write->demand_ = Write::Demand::kNothing;
