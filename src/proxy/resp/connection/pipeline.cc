@@ -21,6 +21,8 @@ using State = Slot::State;
 constexpr size_t kWaitingSizeMax = 320 * kMiB;
 // A small request costs the lane and the owner as much as so many bytes.
 constexpr size_t kRequestLoad = 256;
+// Its reply may be far larger than recent ones, so fewer scans than lookups are in flight.
+constexpr size_t kValuesPerScan = 4;
 // Past every bound, and within 32 bits.
 constexpr size_t kEstimateMax = kGiB;
 // Riders copy their leader's value.
@@ -123,7 +125,8 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
   slot.arrived = loop_.now();
   slot.batch = batch_;
   slot.load = load;
-  slot.expected_size = std::min(request->value_count * value_sizes_.expected(), kEstimateMax);
+  const size_t value_count = request->value_count * (slot.is_scan() ? kValuesPerScan : 1);
+  slot.expected_size = std::min(value_count * value_sizes_.expected(), kEstimateMax);
   slot.request = std::move(request);
   load_ += load;
   expected_size_ += slot.expected_size;

@@ -134,7 +134,7 @@ class Pipeline final : client::Completion {
   using Number = Slot::Number;
 
   static constexpr size_t kRequestCountMax = 4096;
-  static constexpr size_t kScanCountMax = 64;
+  static constexpr size_t kScanCountMax = 256;
   static constexpr size_t kLoadMax = 2 * kMiB;
 
   struct Follower {
