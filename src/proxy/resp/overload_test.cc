@@ -220,6 +220,24 @@ TEST_F(OverloadTest, AStuckOwnerHoldsUpNoOtherConnection) {
   EXPECT_EQ(rig.store.pending_count(), stuck_count + 400);
 }
 
+TEST_F(OverloadTest, AnOwnerThatStallsForSecondsCostsItsConnectionNoRefusal) {
+  constexpr size_t kStuckCount = 4;  // In each millisecond.
+  PacedClient& client = Add({kSet, kGet});
+  Run(100ms, kCapacity);
+  rig.Settle();
+  for (size_t ms = 0; ms < 2000; ++ms) {
+    client.Send(rig.loop.now(), kCapacity);
+    for (int i = 0; i < 4; ++i) rig.Turn(250us);
+    ASSERT_EQ(rig.store.pending_count(), ms * kStuckCount + kCapacity) << ms;
+    for (size_t i = kStuckCount; i < kCapacity; ++i) rig.store.AnswerLast();
+    rig.store.data.clear();
+  }
+  rig.store.AnswerAll();
+  Run(300ms, kCapacity / 2);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LT(client.due.size(), kCapacity);
+}
+
 TEST_F(OverloadTest, AFewSlowAnswersAreNoOverload) {
   PacedClient& client = Add({kSet, kGet});
   Run(100ms, kCapacity / 2);

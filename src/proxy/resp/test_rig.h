@@ -210,6 +210,12 @@ class FakeStore : public client::Submitter {
     ++now.position;
     chosen->at = now;
   }
+  // Without regard to the order of keys.
+  void AnswerLast() {
+    pending_.splice(pending_.begin(), pending_, std::prev(pending_.end()));
+    Step(0);
+    Step(0);
+  }
   // One round trip.
   void AnswerAll(Status status = {}) {
     for (size_t count = pending_.size(); count > 0; --count) {

@@ -16,6 +16,7 @@ class ConnectionScheduler {
  public:
   // A client with so few commands waiting limits itself, however slow their answers are.
   static constexpr size_t kModestCount = 128;
+  static constexpr size_t kSmallLoad = 4 * kKiB;
 
   class Member {
    public:
@@ -119,7 +120,6 @@ class ConnectionScheduler {
   // The effort of a simple command is 1, and takes about a third of a microsecond.
   static constexpr size_t kCommandEffort = 4;
   static constexpr size_t kBytesPerEffort = 512;
-  static constexpr size_t kSmallLoad = 4 * kKiB;
   // So much of each connection's is not counted, or a large pool would leave no room for others.
   static constexpr size_t kLightLoad = 16 * kKiB;
 

@@ -25,7 +25,7 @@ constexpr size_t kRequestLoad = 256;
 constexpr size_t kValuesPerScan = 4;
 // Past every bound, and within 32 bits.
 constexpr size_t kEstimateMax = kGiB;
-// Riders copy their leader's value.
+// Riders copy their leader's value, and replies that have waited are copied to the output.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
 // A store that takes no load's writes for so long is not slow, but full or away.
@@ -34,6 +34,8 @@ constexpr size_t kGatheredCountMax = 64;
 constexpr size_t kGatheredSizeMax = 32 * kKiB;
 // Since their arrival, so that gathering makes no write late.
 constexpr Duration kGatherPatience = 30ms;
+// A command is a straggler if it is unanswered so many commands later.
+constexpr size_t kStragglerDistance = 8192;
 // Slots are fetched so far ahead of their use.
 constexpr size_t kLookahead = 6;
 // Replies are added to one piece of the output until it has this much.
@@ -72,6 +74,12 @@ Reply UsualReply(Part::Shape shape, const Outcome& outcome) {
 
 bool IsNoEarlier(wire::Stamp stamp, wire::Stamp other) {
   return other.position != 0 && stamp.epoch == other.epoch && stamp.position >= other.position;
+}
+
+// A GET's answer is kept only as its reply, so another can take it only if it looks the same.
+bool ReplyAlike(const Slot& one, const Slot& other) {
+  return one.is_lookup() && other.is_lookup() && one.shape == Part::Shape::kValue &&
+         other.shape == Part::Shape::kValue && one.protocol == other.protocol;
 }
 
 // Its whole value is read, which the owner denies to a proxy whose own user may only write.
@@ -132,6 +140,7 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
   expected_size_ += slot.expected_size;
   ++unanswered_count_;
   if (slot.is_scan()) ++scan_count_;
+  if (window_.size() > kStragglerDistance) ExcuseStraggler();
   if (slot.follows) {
     Review(followers_.emplace_back(number, std::move(predecessors)));
     if (slot.state == State::kWaiting) followers_total.Add();
@@ -159,6 +168,20 @@ void Pipeline::SubmitReply(std::unique_ptr<Request> request) {
   requests_.Return(std::move(request));
   ++planless_count_;
   if (window_.size() == 1) Retire();
+}
+
+// Otherwise the commands of one slow owner would fill the flight, and stop those of all others.
+void Pipeline::ExcuseStraggler() {
+  const Number number = window_.end_number() - 1 - kStragglerDistance;
+  if (window_.IsSettled(number) || IsLimited()) return;
+  Slot& slot = window_.at(number);
+  if (slot.state != State::kSent || slot.straggles || slot.load > ConnectionScheduler::kSmallLoad)
+    return;
+  slot.straggles = true;
+  ++straggler_count_;
+  expected_size_ -= slot.expected_size;
+  slot.expected_size = 0;
+  load_ -= std::exchange(slot.load, 0);
 }
 
 void Pipeline::EndRun() {
@@ -201,11 +224,8 @@ size_t Pipeline::LoadOf(const Request& request) const {
 void Pipeline::Advance() {
   const size_t held_size_max = window_.held_size() + kTurnCopySizeMax;
   for (size_t index = 0; index < followers_.size(); ++index) {
-    if (index + kLookahead < followers_.size()) {
-      const Follower& soon = followers_[index + kLookahead];
-      window_.Prefetch(soon.number);
-      if (!soon.predecessors.empty()) window_.Prefetch(soon.predecessors.front());
-    }
+    if (index + kLookahead < followers_.size())
+      window_.Prefetch(followers_[index + kLookahead].number);
     if (window_.held_size() > held_size_max) {
       advance_timer_.After(0ns);
       return sink_.OnProgress();
@@ -265,10 +285,17 @@ void Pipeline::DropSettledPredecessors(Follower& follower) {
   const auto first_settled = std::ranges::find_if(predecessors, is_settled);
   if (first_settled == predecessors.end()) return;
   Slot& slot = window_.at(number);
-  if (slot.sent_early) slot.read_at = window_.at(predecessors.front()).read_at;
+  const Number ahead = predecessors.front();
   predecessors.erase(std::remove_if(first_settled, predecessors.end(), is_settled),
                      predecessors.end());
   slot.follows = !predecessors.empty();
+  if (slot.state == State::kRead) {
+    JudgeEarlyAnswer(number, ahead);
+  } else if (slot.sent_early) {
+    slot.read_at = window_.at(ahead).read_at;
+  } else if (slot.settled()) {
+    window_.OnSettled(number);
+  }
 }
 
 void Pipeline::Refuse(Number number, std::string_view error) {
@@ -329,16 +356,13 @@ bool Pipeline::TryToRide(Number number, Number ahead) {
   const Number leading = LeaderOf(ahead);
   Slot& leader = window_.at(leading);
   if (static_cast<int32_t>(leader.batch - read.batch) < 0) return false;
-  // A GET's answer is kept only as its reply, so the rider's must look the same.
-  const auto is_plain_get = [](const Slot& slot) {
-    return slot.is_lookup() && slot.shape == Part::Shape::kValue;
-  };
   // A user who may write a key need not be one who may read it.
   const bool needs_owner = options_.store_has_user && read.kind == Kind::kGet;
   const bool tells_value =
       (leader.kind == Kind::kPut && (leader.request || leading >= run_start_) && !needs_owner) ||
-      (is_plain_get(leader) && is_plain_get(read) && leader.protocol == read.protocol);
+      ReplyAlike(leader, read);
   if (!tells_value || window_.LeastKeyOf(leader) != window_.LeastKeyOf(read)) return false;
+  if (number - leading > UINT16_MAX) return false;
   if (leader.kind == Kind::kPut && !leader.request) KeepFreshValue(leading);
   leader.ridden = true;
   read.state = State::kRiding;
@@ -385,7 +409,7 @@ void Pipeline::FinishRide(Number number) {
 void Pipeline::TryToSendEarly(Number number, Number ahead) {
   Slot& read = window_.at(number);
   const State state = window_.at(ahead).state;
-  if (!read.is_lookup() || read.must_wait || (state != State::kSent && state != State::kRiding) ||
+  if (!read.is_lookup() || read.must_wait || state == State::kWaiting || state == State::kDone ||
       !window_.at(LeaderOf(ahead)).is_lookup()) {
     return;
   }
@@ -460,16 +484,24 @@ void Pipeline::OnRead(uint64_t tag, Status status, Value value, const wire::Stam
   Slot& read = window_.at(tag);
   const bool needs_transaction =
       status.code == Status::Code::kDenied && !refusing_ && WantsOnlySize(read);
-  const wire::Stamp read_at = status.ok() ? at : wire::Stamp();
-  if (read.sent_early && MayHaveOvertaken(tag, read_at) && (status.ok() || needs_transaction)) {
-    repeated_lookups.Add();
-    read.state = State::kWaiting;
-    read.must_wait = true;
-    read.read_at = {};
-    if (!read.follows) BeginOrRefuse(tag);
-    return advance_.Schedule();
+  const wire::Stamp ahead_at = std::exchange(read.read_at, status.ok() ? at : wire::Stamp());
+  const bool was_early = read.sent_early;
+  read.sent_early = false;
+  if (was_early && (status.ok() || needs_transaction)) {
+    if (read.follows && status.ok() && value.value_or("").size() <= Window::kSmallReplySize) {
+      const Outcome outcome = OutcomeOf(value);
+      window_.WriteSmallReply(read, outcome.old_size, [&](Buffer& out) {
+        WritePart(Writer(out, read.protocol), read.shape, {&outcome, 1});
+      });
+      read.state = State::kRead;
+      return advance_.Schedule();
+    }
+    if (!IsNoEarlier(read.read_at, read.follows ? StampAheadOf(tag) : ahead_at)) {
+      Repeat(tag);
+      if (!read.follows) BeginOrRefuse(tag);
+      return advance_.Schedule();
+    }
   }
-  read.read_at = read_at;
   // The owner then takes of the value only what the step wants.
   if (needs_transaction) return SendTransaction(*read.request, {});
   if (status.ok() && read.kind == Kind::kGet) {
@@ -481,13 +513,35 @@ void Pipeline::OnRead(uint64_t tag, Status status, Value value, const wire::Stam
   OnOutcomes(*read.request, status, {&outcome, 1});
 }
 
-// For the answer to a lookup that was sent early.
-bool Pipeline::MayHaveOvertaken(Number number, const wire::Stamp& at) {
+// Zero until the predecessor of that lookup has settled.
+wire::Stamp Pipeline::StampAheadOf(Number number) const {
+  const Follower& follower = *std::ranges::lower_bound(followers_, number, {}, &Follower::number);
+  const Number ahead = follower.predecessors.front();
+  return window_.IsSettled(ahead) ? window_.at(ahead).read_at : wire::Stamp();
+}
+
+// Its own answer was fresh. So any later state of the log came about after it had arrived, too.
+void Pipeline::JudgeEarlyAnswer(Number number, Number ahead) {
   Slot& read = window_.at(number);
-  if (read.follows)
-    DropSettledPredecessors(*std::ranges::lower_bound(followers_, number, {}, &Follower::number));
-  read.sent_early = false;
-  return read.follows || !IsNoEarlier(at, read.read_at);
+  const Slot& other = window_.at(ahead);
+  if (!IsNoEarlier(read.read_at, other.read_at)) {
+    if (!IsNoEarlier(other.read_at, read.read_at) || !ReplyAlike(read, other) || other.failed ||
+        other.reply != Reply::kSmall) {
+      return Repeat(number);
+    }
+    window_.CopyReply(ahead, number);
+    read.read_at = other.read_at;
+  }
+  Finish(number);
+}
+
+void Pipeline::Repeat(Number number) {
+  Slot& read = window_.at(number);
+  repeated_lookups.Add();
+  read.state = State::kWaiting;
+  read.reply = Reply::kNone;
+  read.must_wait = true;
+  read.read_at = {};
 }
 
 // For a simple command.
@@ -505,7 +559,7 @@ void Pipeline::OnOutcome(Number number, Status status, const Outcome& outcome) {
     if (number == window_.front_number() && followers_.empty() && !GathersReplies()) {
       write(sink_.Output());
     } else if (size <= Window::kSmallReplySize) {
-      window_.WriteSmallReply(slot, write);
+      window_.WriteSmallReply(slot, size, write);
     } else {
       Buffer reply;
       write(reply);
@@ -586,7 +640,9 @@ void Pipeline::Finish(Number number) {
   Slot& slot = window_.at(number);
   slot.state = State::kDone;
   slot.sent_early = false;
+  if (!slot.follows) window_.OnSettled(number);
   --unanswered_count_;
+  if (slot.straggles) --straggler_count_;
   if (slot.is_scan()) --scan_count_;
   expected_size_ -= slot.expected_size;
   RemoveLoad(slot);
@@ -619,10 +675,10 @@ void Pipeline::Retire() {
     return;
   }
   if (gather_timer_.armed()) gather_timer_.Cancel();
-  if (window_.empty() || !window_.at(window_.front_number()).settled()) return;
-  window_.NotePeak();
+  if (!HasReplyReady()) return;
   ReplyReserve* const reserve = sink_.reserve();
   Buffer* out = nullptr;
+  size_t copied_size = 0;
   do {
     Slot& slot = window_.at(window_.front_number());
     window_.Prefetch(window_.front_number() + 2 * kLookahead);
@@ -651,6 +707,7 @@ void Pipeline::Retire() {
       case Reply::kNone:
         break;
     }
+    copied_size += sizeof(Slot) + slot.reply_size;
     if (reserve != nullptr) reserve->EndReply();
     slot.planned ? CountWait(slot, loop_.now()) : void(--planless_count_);
     if (slot.request && slot.given_up) {
@@ -660,7 +717,8 @@ void Pipeline::Retire() {
       Release(slot);
     }
     window_.Pop();
-  } while (!window_.empty() && window_.at(window_.front_number()).settled());
+  } while (HasReplyReady() && copied_size < kTurnCopySizeMax);
+  if (HasReplyReady()) advance_timer_.After(0ns);
   sink_.OnReplies();
 }
 

@@ -24,8 +24,9 @@ namespace weir::resp {
 //     that was sent: it takes effect at the same instant, which then lies between the GET's own
 //     arrival and its reply. A write need not wait for the riders of a SET either, unless
 //     that has failed.
-//  4. A GET that comes too late to ride on a GET goes out beside it. Its answer stands if it was
-//     read no earlier in the log. Otherwise it is sent again, by the first rule.
+//  4. A GET that comes too late to ride on a GET goes out beside it. Of the two answers it takes
+//     the one that was read later in the log. If that cannot be told, it is sent again by the first
+//     rule.
 //
 // A simple command that can go at once is copied from the input straight into the store, and is
 // only a slot from then on. Any other keeps its request: pipeline_calls.cc has those.
@@ -121,12 +122,13 @@ class Pipeline final : client::Completion {
   size_t size() const { return window_.size(); }
   bool empty() const { return window_.empty(); }
   bool idle() const { return empty() && given_up_count_ == 0; }
-  // Whether another request may be submitted. Its memory, with an estimate for the replies that
-  // are still to come, should stay within `size_max`.
+  // Whether another request may be submitted. The waiting requests and large replies, with an
+  // estimate for those that are still to come, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
-    return unanswered_count_ + planless_count_ < kRequestCountMax && window_.HasRoom() &&
-           scan_count_ < kScanCountMax && expected_size_ + held_size() < size_max &&
-           load_ < kLoadMax && (!IsLimited() || load_limit_.HasRoom(load_)) &&
+    return unanswered_count_ - straggler_count_ + planless_count_ < kRequestCountMax &&
+           window_.HasRoom() && scan_count_ < kScanCountMax &&
+           expected_size_ + waiting_size_ + window_.large_size() < size_max && load_ < kLoadMax &&
+           (!IsLimited() || load_limit_.HasRoom(load_)) &&
            connection_scheduler_.HasRoomBeside(unanswered_count_);
   }
 
@@ -153,6 +155,7 @@ class Pipeline final : client::Completion {
                          unanswered_count_ >= ConnectionScheduler::kModestCount));
   }
   void SubmitReply(std::unique_ptr<Request> request);
+  void ExcuseStraggler();
   void Advance();
   void Review(Follower& follower);
   std::optional<std::string_view> RefusalOf(const Slot& follower) const;
@@ -181,7 +184,9 @@ class Pipeline final : client::Completion {
   void OnWritten(uint64_t tag, Status status, std::span<const Outcome> outcomes) override;
   void OnRead(uint64_t tag, Status status, Value value, const wire::Stamp& at) override;
   void Foresee(uint64_t tag) override { window_.Prefetch(tag); }
-  bool MayHaveOvertaken(Number number, const wire::Stamp& at);
+  wire::Stamp StampAheadOf(Number number) const;
+  void JudgeEarlyAnswer(Number number, Number ahead);
+  void Repeat(Number number);
 
   // In pipeline_calls.cc.
   void SendTransaction(Request& request, lease::Birth birth);
@@ -212,6 +217,9 @@ class Pipeline final : client::Completion {
   void ReportSlow(const Slot& slot);
   void Release(Slot& slot);
   bool GathersReplies() const;
+  bool HasReplyReady() const {
+    return !window_.empty() && window_.IsSettled(window_.front_number());
+  }
   void Retire();
 
   io::Loop& loop_;
@@ -226,7 +234,7 @@ class Pipeline final : client::Completion {
   uint64_t party_ = loop_.Random();
   lease::Progress progress_{options_.origin != nullptr ? options_.origin->lease_periods.length()
                                                        : 0ns};
-  Window window_{loop_};
+  Window window_{party_};
   // In order. Nothing is retired before they have been reviewed, so a rider's leader is always
   // there.
   std::vector<Follower> followers_;
@@ -244,8 +252,9 @@ class Pipeline final : client::Completion {
   Instant busy_at_ = Instant::min();  // When the store last refused a write.
 
   size_t unanswered_count_ = 0;
-  size_t scan_count_ = 0;      // Of those.
-  size_t planless_count_ = 0;  // In the window. The store does not pace those.
+  size_t scan_count_ = 0;       // Of those.
+  size_t straggler_count_ = 0;  // Likewise.
+  size_t planless_count_ = 0;   // In the window. The store does not pace those.
   size_t expected_size_ = 0;
   size_t waiting_size_ = 0;
   size_t load_ = 0;

@@ -72,6 +72,22 @@ TEST(Pipeline, AGetThatMayHaveBeenReadFirstIsSentAgain) {
   }
 }
 
+TEST(Pipeline, OneWhoseAnswerComesFirstTakesTheLaterOfTheTwo) {
+  for (const bool is_read_first : {false, true}) {
+    Rig rig;
+    rig.store.data["k"] = "old";
+    rig.Run("GET k");
+    for (int i = 0; i < 2; ++i) rig.Send("GET k\n");
+    rig.store.Step(is_read_first ? 1 : 0);
+    rig.store.data["k"] = "new";
+    rig.store.Step(is_read_first ? 0 : 1);
+    rig.store.Step(1);
+    rig.Turn();
+    EXPECT_EQ(rig.Settle(), 1);
+    EXPECT_EQ(rig.peer.received, Bulk(is_read_first ? "new" : "old") + Bulk("new"));
+  }
+}
+
 TEST(Pipeline, ReadsTheStoreBehindAFailedSetUnlessALaterOneHasGone) {
   Rig rig;
   rig.store.data["k"] = "old";

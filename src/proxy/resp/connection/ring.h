@@ -15,17 +15,16 @@ class Ring {
  public:
   // The item is as the last one in its place was left.
   T& Push() {
-    if (full()) Resize(grown_capacity());
+    if (size() == capacity_) Grow();
     return (*this)[end_++];
   }
   void Pop() { ++front_; }
-  // To a power of two that holds all items.
-  void Resize(size_t capacity) {
-    std::vector<T> items(capacity);
-    for (uint64_t number = front_; number < end_; ++number)
-      items[number & (capacity - 1)] = std::move((*this)[number]);
-    items_ = std::move(items);
-    capacity_ = capacity;
+  // These two require that it is empty.
+  void SkipTo(uint64_t number) { front_ = end_ = number; }
+  void Trim() {
+    if (capacity_ * sizeof(T) <= kKeptSize) return;
+    items_ = std::vector<T>();
+    capacity_ = 0;
   }
 
   T& operator[](uint64_t number) { return items_[number & (capacity_ - 1)]; }
@@ -41,12 +40,19 @@ class Ring {
   uint64_t front_number() const { return front_; }
   uint64_t end_number() const { return end_; }
   size_t size() const { return end_ - front_; }
-  size_t capacity() const { return capacity_; }
-  size_t grown_capacity() const { return std::max<size_t>(2 * capacity_, 2); }
   bool empty() const { return front_ == end_; }
-  bool full() const { return size() == capacity_; }
 
  private:
+  static constexpr size_t kKeptSize = 256;
+
+  void Grow() {
+    std::vector<T> items(std::max<size_t>(2 * capacity_, 4));
+    for (uint64_t number = front_; number < end_; ++number)
+      items[number & (items.size() - 1)] = std::move((*this)[number]);
+    items_ = std::move(items);
+    capacity_ = items_.size();
+  }
+
   std::vector<T> items_;
   size_t capacity_ = 0;
   uint64_t front_ = 0;

@@ -19,6 +19,7 @@ struct alignas(64) Slot {
     kWaiting,  // For its predecessors.
     kSent,
     kRiding,  // A read that will take its answer from its leader.
+    kRead,    // A lookup that was sent early has its answer, and awaits its predecessor's.
     kDone,
   };
   // Where the reply is. The commonest ones need no bytes.
@@ -46,7 +47,7 @@ struct alignas(64) Slot {
     // Of a plain SET without its request. It points into the input, and lasts only for that run.
     Bytes fresh_value;
   };
-  // Offsets in the window's bytes.
+  // Places in the window's bytes.
   uint32_t key_at = 0;
   uint32_t reply_at = 0;
   uint32_t batch = 0;  // In which it arrived or, once sent, in which it was sent.
@@ -60,7 +61,7 @@ struct alignas(64) Slot {
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   uint8_t command = 0;
   Request::Kind kind : 3 = Request::Kind::kGet;
-  State state : 2 = State::kWaiting;
+  State state : 3 = State::kWaiting;
   Reply reply : 3 = Reply::kNone;
   Protocol protocol : 2 = Protocol::kResp2;
   bool planned : 1 = false;  // It needs the store.
@@ -73,6 +74,7 @@ struct alignas(64) Slot {
   bool sent_early : 1 = false;  // A lookup that is in flight beside its predecessor's.
   bool must_wait : 1 = false;   // Its early answer could not be used.
   bool in_flight : 1 = false;
+  bool straggles : 1 = false;   // It no longer counts as in its connection's flight.
   bool loads_lane : 1 = false;  // Its load counts as its lane's too.
   bool given_up : 1 = false;    // It has had BUSY or UNKNOWN, although the store still has it.
 };

@@ -1,8 +1,6 @@
 #include "proxy/resp/connection/window.h"
 
 #include <algorithm>
-#include <bit>
-#include <new>
 
 #include "common/base/check.h"
 #include "common/base/hash.h"
@@ -10,10 +8,8 @@
 namespace weir::resp {
 namespace {
 
-// What an idle connection keeps.
-constexpr size_t kKeptCount = 32;
-constexpr size_t kKeptSize = 8 * kKiB;
-constexpr Duration kTrimPeriod = 100ms;
+// Of keys and of large replies: what an idle connection keeps room for.
+constexpr size_t kKeptCount = 64;
 // The tags may all have to be made anew after so many scans.
 constexpr uint64_t kPrefixPeriod = 16;
 // Tags are compared so many at a time, without a branch.
@@ -32,14 +28,14 @@ size_t Window::Keys::SharedSize() const {
 }
 
 Slot& Window::Push(const Request& request, Numbers& predecessors) {
-  Tag tag = kNoKeys;
+  Tag tag = kSettled;
   if (!request.plan.empty()) {
     const Keys keys = Keys::Of(request);
     if (request.plan.scan || request.is_long()) {
       ChoosePrefixSize(keys);
       tag = TagOf(keys);
       FollowOverlaps(keys, tag, predecessors);
-      std::erase_if(spans_, [this](const Span& span) { return at(span.number).settled(); });
+      std::erase_if(spans_, [this](const Span& span) { return IsSettled(span.number); });
       spans_.push_back({end_number(), tag});
     } else {
       tag = TagOf(keys);
@@ -52,9 +48,7 @@ Slot& Window::Push(const Request& request, Numbers& predecessors) {
   }
   tags_.Push() = tag;
   Slot& slot = slots_.Push();
-  // Pop() has left nothing to destroy here, and reading the place would miss the cache.
-  new (&slot) Slot();
-  slot.key_at = end_offset();
+  slot.key_at = bytes_.end();
   slot.command = request.command;
   slot.protocol = request.protocol;
   if (request.plan.empty()) return slot;
@@ -66,58 +60,26 @@ Slot& Window::Push(const Request& request, Numbers& predecessors) {
   if (!slot.simple) return slot;
   slot.shape = request.plan.parts.front().shape;
   slot.key_size = request.least_key.size();
-  bytes_.Append(request.least_key);
+  Buffer& room = bytes_.RoomFor(slot.key_size);
+  slot.key_at = bytes_.end();
+  room.Append(request.least_key);
   return slot;
 }
 
 void Window::Pop() {
-  const Number number = front_number();
-  at(number).request.reset();
-  keys_.Remove(number);
-  if (!spans_.empty() && spans_.front().number == number) spans_.erase(spans_.begin());
+  if (!spans_.empty() && spans_.front().number == front_number()) spans_.erase(spans_.begin());
   slots_.Pop();
   tags_.Pop();
-  const uint32_t offset = empty() ? end_offset() : at(front_number()).key_at;
-  bytes_.Consume(uint32_t{offset - std::exchange(first_offset_, offset)});
-}
-
-void Window::NotePeak() {
-  peak_count_ = std::max(peak_count_, size());
-  peak_key_count_ = std::max(peak_key_count_, keys_.size());
-  peak_size_ = std::max(peak_size_, bytes_.size());
-  if (!trim_timer_.armed() && IsLarge()) trim_timer_.After(kTrimPeriod);
-}
-
-bool Window::IsLarge() const {
-  return std::max({slots_.capacity(), keys_.capacity(), large_replies_.capacity()}) > kKeptCount ||
-         bytes_.capacity() > kKeptSize;
-}
-
-// Room that is not needed is memory that nobody counts, and it makes all that is used leave the
-// cache sooner.
-void Window::Trim() {
-  const auto room_for = [](size_t peak) { return peak == 0 ? 0 : std::bit_ceil(peak + peak / 2); };
-  if (const size_t count = room_for(std::max(std::exchange(peak_count_, 0), size()));
-      count < slots_.capacity()) {
-    slots_.Resize(count);
-    tags_.Resize(count);
-  }
-  if (const size_t count = room_for(std::max(std::exchange(peak_key_count_, 0), keys_.size()));
-      count < keys_.capacity()) {
-    keys_.Resize(count);
-  }
-  if (4 * std::max(std::exchange(peak_size_, 0), bytes_.size()) < bytes_.capacity()) {
-    Buffer bytes;
-    bytes.Append(bytes_.view());
-    bytes_ = std::move(bytes);
-  }
-  if (large_replies_.empty()) DropLargeReplies();
-  if (IsLarge()) trim_timer_.After(kTrimPeriod);
+  if (!empty()) return bytes_.DropBefore(at(front_number()).key_at);
+  bytes_.Clear();
+  tags_.Trim();
+  if (keys_.capacity() > kKeptCount) keys_ = KeyIndex();
+  if (large_replies_.capacity() > kKeptCount) DropLargeReplies();
 }
 
 void Window::KeepReply(Number number, Buffer& reply) {
   if (reply.size() <= kSmallReplySize) {
-    WriteSmallReply(at(number), [&](Buffer& out) { out.Append(reply.view()); });
+    WriteSmallReply(at(number), reply.size(), [&](Buffer& out) { out.Append(reply.view()); });
     return reply.Clear();
   }
   at(number).reply = Slot::Reply::kLarge;
@@ -128,10 +90,8 @@ void Window::KeepReply(Number number, Buffer& reply) {
 void Window::CopyReply(Number from, Number to) {
   const Slot& source = at(from);
   if (source.reply == Slot::Reply::kSmall) {
-    return WriteSmallReply(at(to), [&](Buffer& out) {
-      out.Reserve(source.reply_size);
-      out.Append(SmallReplyOf(source));
-    });
+    return WriteSmallReply(at(to), source.reply_size,
+                           [&](Buffer& out) { out.Append(SmallReplyOf(source)); });
   }
   at(to).reply = source.reply;
   if (source.reply != Slot::Reply::kLarge) return;
@@ -161,7 +121,7 @@ Window::Tag Window::TagOf(const Keys& keys) const {
   const bool is_one_key = keys.includes_bound && keys.least.data() == keys.bound.data() &&
                           keys.least.size() == keys.bound.size();
   if (!is_one_key && keys.SharedSize() < prefix_size_) return kAnyKeys;
-  return std::max<Tag>(Hash(keys.least.substr(0, prefix_size_), seed_), kNoKeys + 1);
+  return std::max<Tag>(Hash(keys.least.substr(0, prefix_size_), seed_), kSettled + 1);
 }
 
 void Window::ChoosePrefixSize(const Keys& span) {
@@ -169,16 +129,22 @@ void Window::ChoosePrefixSize(const Keys& span) {
   if (span_count_++ % kPrefixPeriod != 0) return;
   const size_t size = std::exchange(next_prefix_size_, SIZE_MAX);
   if (std::exchange(prefix_size_, size) == size) return;
-  for (Number number = front_number(); number < end_number(); ++number)
-    tags_[number] = at(number).settled() ? kNoKeys : TagOf(KeysOf(at(number)));
+  for (Number number = front_number(); number < end_number(); ++number) {
+    if (!IsSettled(number)) tags_[number] = TagOf(KeysOf(at(number)));
+  }
   for (Span& each : spans_) each.tag = tags_[each.number];
 }
 
 void Window::FollowKeys(const Request& request, Numbers& predecessors) {
   const Number number = end_number();
+  const auto own = static_cast<uint32_t>(number);
+  const auto number_of = [&](uint32_t command) { return number - uint32_t{own - command}; };
+  const auto is_settled = [&](uint32_t other) {
+    return other != own && IsSettled(number_of(other));
+  };
   for (const Operation& step : request.plan.steps) {
-    const uint16_t distance = keys_.Add(Hash(step.key, seed_), number);
-    if (distance > 0 && !at(number - distance).settled()) predecessors.push_back(number - distance);
+    const uint32_t latest = keys_.Add(Hash(step.key, seed_), own, is_settled);
+    if (latest != own && !is_settled(latest)) predecessors.push_back(number_of(latest));
   }
   if (predecessors.size() < 2) return;
   std::ranges::sort(predecessors);
@@ -186,12 +152,12 @@ void Window::FollowKeys(const Request& request, Numbers& predecessors) {
 }
 
 void Window::FollowIfOverlapping(Number earlier, const Keys& keys, Numbers& predecessors) const {
-  if (!at(earlier).settled() && keys.Overlaps(KeysOf(at(earlier)))) predecessors.push_back(earlier);
+  if (!IsSettled(earlier) && keys.Overlaps(KeysOf(at(earlier)))) predecessors.push_back(earlier);
 }
 
 void Window::FollowOverlaps(const Keys& keys, Tag tag, Numbers& predecessors) const {
   const auto matches = [tag](Tag other) {
-    return tag == kAnyKeys || other == tag || other == kAnyKeys;
+    return tag == kAnyKeys ? other != kSettled : other == tag || other == kAnyKeys;
   };
   Number number = front_number();
   for (std::span<const Tag> rest : tags_.runs()) {

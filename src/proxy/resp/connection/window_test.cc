@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "proxy/resp/test_rig.h"
-
 namespace weir::resp {
 namespace {
 
@@ -39,8 +37,7 @@ std::vector<uint64_t> PushScan(Window& window, const Bounds& bounds) {
 TEST(Window, ALongCommandIsOrderedWithAllKeysFromItsLeastToItsGreatest) {
   std::vector<std::string_view> keys(Request::kLongCount, "b");
   keys.front() = "d";
-  ManualLoop loop;
-  Window window(loop);
+  Window window(1);
   for (const std::string_view key : {"a", "b", "c", "e"}) PushDelete(window, {key});
   EXPECT_THAT(PushDelete(window, keys), UnorderedElementsAre(1, 2));
   EXPECT_THAT(PushDelete(window, {"b"}), UnorderedElementsAre(1, 4));
@@ -51,15 +48,17 @@ TEST(Window, ALongCommandIsOrderedWithAllKeysFromItsLeastToItsGreatest) {
   EXPECT_THAT(PushDelete(window, {"b"}), IsEmpty());
 }
 
-TEST(Window, NumbersMayPassSixteenBits) {
-  ManualLoop loop;
-  Window window(loop);
-  for (uint64_t number = 0; number < 140'000; ++number) {
-    if (window.size() == 3001) window.Pop();
-    const std::string key = std::to_string(number % 3000);
-    ASSERT_EQ(PushDelete(window, {key}),
-              number < 3000 ? std::vector<uint64_t>() : std::vector{number - 3000});
+TEST(Window, ACommandThatIsStuckIsFoundBehindAnyNumberThatHaveSettled) {
+  Window window(1);
+  PushDelete(window, {"stuck"});
+  for (uint64_t number = 1; number < 140'000; ++number) {
+    ASSERT_THAT(PushDelete(window, {std::to_string(number % 3000)}), IsEmpty());
+    window.at(number).request.reset();
+    if (number > 1000) window.OnSettled(number - 1000);
   }
+  EXPECT_THAT(PushDelete(window, {"stuck"}), UnorderedElementsAre(0));
+  EXPECT_EQ(window.LeastKeyOf(window.at(70'000)), "1000");
+  EXPECT_LT(window.held_size(), 140'000 * 80);
 }
 
 // Whatever the scans have in common, and however the rings grow and wrap.
@@ -75,8 +74,7 @@ TEST(Window, PredecessorsAreThoseThatAPlainSearchFinds) {
       for (char& letter : letters) letter = static_cast<char>('a' + random() % 3);
       return letters;
     };
-    ManualLoop loop;
-    Window window(loop);
+    Window window(seed);
     std::vector<Command> commands;
     while (commands.size() < 1500) {
       const bool is_scan = random() % 8 == 0;
@@ -96,9 +94,7 @@ TEST(Window, PredecessorsAreThoseThatAPlainSearchFinds) {
                   testing::UnorderedElementsAreArray(expected));
       commands.push_back(command);
       if (random() % 100 > 0) continue;
-      window.NotePeak();
       for (uint64_t count = random() % (window.size() + 1); count > 0; --count) window.Pop();
-      for (uint64_t count = random() % 3; count > 0; --count) loop.Turn(1s);
     }
   }
 }
