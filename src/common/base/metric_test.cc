@@ -55,5 +55,11 @@ TEST(Histogram, LosesNothingAmongThreadsThatHaveEnded) {
   EXPECT_EQ(shared.totals().counts[0], 400'000);
 }
 
+TEST(Histogram, AThreadCarriesOnFromOneThatHasEnded) {
+  const uint64_t before = shared.totals().counts[1];
+  for (int i = 0; i < 100; ++i) std::jthread([] { shared.Observe(200us); }).join();
+  EXPECT_EQ(shared.totals().counts[1] - before, 100);
+}
+
 }  // namespace
 }  // namespace weir
