@@ -50,12 +50,47 @@ So a request depends on the wake-up of its own lane only, as with one lane. At t
 
 - **A period's length is set when it begins,** by the sends of the one before. It used to grow with its own sends, but a lane that finishes early could not know those.
 - **A long period has several polls,** at most 2 ms apart. Less input then stands between the last poll and the sends.
-- **A lane waits up to 0.3 ms for what others are reading,** without sleeping. The first version yielded its core meanwhile, which on a busy machine can cost a whole slice.
-- **A slow lane holds the others' sends for half a period.** With light traffic each network loop wakes one lane. If that one is stuck, the next turn of any other stands in: within 5 ms while it is in use.
+- **A lane begins on what it has read,** and only then waits for what others are still reading: at most 0.3 ms, without sleeping. Waiting first took a tenth of four lanes' CPU.
+  Their cost was 6.0 to 8.1 CPU-s per million in five runs before, and 5.9 to 7.2 in five after.
+- **A slow lane holds the others' sends until their next poll.** With light traffic each network loop wakes one lane. If that one is stuck, the next turn of any other stands in: within 5 ms while it is in use.
+- **A crew is paced as one lane.** At first its pacers did not see the shared sockets, so with two clients the period stayed near 1 ms.
+  Pacing took four lanes from 4.2 to 3.1 CPU-s per million and memory nodes from 6.8 to 5.8, side by side. The median write rose from 5.6 to 8.1 ms.
+  Two of those three pairs had far more late writes with pacing. The machine's load was 77, and three runs by themselves had none, with worst writes of 32 to 42 ms against 21 in one without.
+- **A memory node answers all lanes with one packet.** It sent 1.5 for each that it got. Its connections made their own calls to the disk, and a lane's small batch did not wait for the disk's news.
+  Mending either alone left 1.3 to 1.5. With both, a crew of four makes 23,400 packets a second where one lane makes 22,300.
 
-## Not built
+A lone write took 0.7 ms through a crew of two, as through one lane. With the network thread it took 1.0.
 
-**Verbs and lookups on one connection.** A real node had about 46 busy sockets, of which 9 were for calls. Without those a period would be 0.9 ms shorter.
-But a memory node serves the two on separate threads, so it would pay two hand-overs for each message that it saves. Appends would also queue behind large replies.
+**A wrong guess:** that a waiting lane should yield its core, in case the reader needs it. On a busy machine that can cost a whole slice, so it now yields only when it has no input at all.
 
-**Shorter periods for some sockets.** For a given number of sends, the sum of a write's two waits is least if each kind's period follows the root of its number of sockets. That would save 0.4 ms.
+## On 20 + 40 machines
+
+Each row is one run of 24 s at 1.8 million writes/s. The two sets of machines differ, and the second also has batches and the witness in the pool. So the rows of one set compare lanes, but the sets do not compare designs.
+
+| Set | Lanes | Each lane's busy share | Refused | Late or refused | Median, ms | Thousand packets/s from a node | Ranges |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| First: the wire model missed 1.1% and 3.8% | 1 | 81% | 3.9% | 19% | 29 | 12.6 | 120 |
+| | 2 and a network thread | 45%; 38% | None | 23% on the median load machine | 39 | 15.4 | 172 |
+| Second: it missed 1.3% | A crew of 2 | 41% | None | 6.0% | 25 | 17.3 | 240 |
+| | A crew of 4 | 28% | None | 11.8% | 27 | 19.9 | 384 |
+
+**The lanes are no longer the limit there, and four are worse than two.** The crew keeps to its sends, but the planner makes ranges for every lane, and more ranges reach more memory nodes.
+So the default is one lane for four CPUs, and two on four.
+
+## The peak
+
+`benchmarks/peak_by_cores.py` gives one compute node of a wide cluster as many cores as lanes. The rest of the cluster and the generator had only seven to nine cores of a busy machine, and they were the limit from three lanes on.
+
+| Cores | Thousand writes/s | Compute CPU-s per million | Lanes' busy share |
+| --- | --- | --- | --- |
+| 1 | 360, 320 | 1.9, 2.1 | 96% |
+| 2 | 610 | 1.6 | 81%, 85% |
+| 3 | 480 | 2.1 | 49% |
+| 4 | 508 | 2.3 | 46% |
+
+So two cores carry 1.7 times as much as one. **Three times on four cores has not been shown,** although the CPU for an operation would allow it.
+
+## What stands in the way
+
+- Hand-overs cost about a tenth of a crew's CPU, in misses on lines that another core wrote. Each stream has its own queue, lock and letter. One parcel for a lane and a network loop would need flow control to move to the lanes.
+- A write still waits about half a period at each of the owner's two sends. [Messages and periods](messages-and-periods.md) has what was tried.

@@ -58,7 +58,7 @@ the C++ client's closed loop, whose rate follows its wait, loses 16% to 30%. The
 ## The default
 
 A second lane raises the peak by a third to three fifths, for 1 to 3 ms and about the same packets. Four lanes gave little or nothing more, and longer waits. So a compute node has one lane, and two from eight CPUs.
-[Later work](cost-of-a-lane.md#the-network-loop) changed that default, and kept sharing for wide clusters only.
+[Later work](cost-of-a-lane.md#the-network-loop) changed that default, and kept sharing for wide clusters only. The network loops then [lost their threads](lanes-in-phase.md).
 
 ## A wrong guess
 
