@@ -71,6 +71,27 @@ A read of several calls keeps the name with which it began, since the router act
 
 A lookup through a Redis port carries 9 bytes more, and a timely write none. A pool whose connections all write one key still gets `BUSY` on each connection's first write after a fence, unless it sends `PING` first.
 
+## Idle connections after a pause
+
+The first write of an idle connection after a fence is old, and a busy owner refuses it. We looked for a way to end that which keeps the promise, and found none. An old write that the network held and a new one are the same bytes, and the promise says that the first must be refused.
+
+| Option | What it gives up |
+| --- | --- |
+| Input is new once TCP must have resent, about twice the silence later | A client whose own link heals later, and one behind a relay |
+| Probe the client with a keep-alive, and trust its acknowledgement | The relay. And a socket does not show whether its peer has bytes outstanding. |
+| Trust the kernel to have taken all input while only the process stood still | A pause of the whole machine, or one during a partition, looks the same from inside. |
+| Close idle connections | Clients that do not check a pooled connection fail their next command too, and reads as well. |
+| Owners remember uses exactly | Memory for all keys that were used since the fence, minutes ago |
+
+## Which refusals are needless
+
+| A late write is refused because | |
+| --- | --- |
+| Another key shares its slot | Needless. A slot now tells its latest key apart, so it takes two. |
+| Its range has changed owner twice | [Needless](bugs/a-fence-cuts-a-delrange-short.md), and rare |
+| A request overtook it that had been sent before it was due, and had waited too | Needless, but that request would have to carry the latest time at which it can have been sent. A birth is the earliest. |
+| Another connection really used the key since | That is the promise. |
+
 ## A very slow reading of a lane's clock
 
 A reading lags by its round trip, so a new write that is dated by one of over half a lease may seem overdue, and get `BUSY` at once. Sweeps of 13,334 seeds showed that.

@@ -16,7 +16,7 @@ With a relay that delayed every link, the median write took 14 ms through the C+
 | Log the later read as a transaction, which the store orders | A key that is only read would fill the log, and hold up its group's writes. |
 | **Each answer says where in the log it was read** | Chosen. It costs about six bytes. |
 
-A replica's answer holds at the later of its applied position and the owner's commit point. The second `GET` stands if it was read in the same epoch and no earlier. Otherwise it is read again, as before.
+A replica's answer holds at the later of its applied position and the owner's commit point. The second `GET` stands if it was read in the same epoch and no earlier. Otherwise it is read again, unless its answer came first: it then [takes the later one](redis-window.md#a-slow-owner).
 That happened four or five times a second among 40,000 lookups. The simulator checks the stamps of all its lookups against their values and their times.
 
 ## What it gains

@@ -84,3 +84,7 @@ The load also sends its failed deletes again, and those take the place of the SE
 On 20 + 40 machines, deep pipelines through proxies had 13% refused and a median of 133 ms, although owners answered in 20 and the lanes were 60% busy. That build still had the short turns above.
 It also counted answered commands against a connection's 4,096, which was 146 ms of its rate. About one write in a hundred took 50 to 200 ms there, so a connection nearly always stood behind one.
 Now 32,768 replies may wait, as far as the lane's memory allows. Commands that need no store still count against the 4,096, since nothing else paces them.
+
+## Since then
+
+The throttle latched on real machines, and is gone. [A connection's window](redis-window.md) has what replaced it, and the present bounds.

@@ -27,6 +27,13 @@ The reply is true, no write is lost, and sending the command again completes it.
 
 The option that I had dismissed as helping only an idle cluster is now the rule, by interval and not by range: the later ranges are [cleared unless others have used those keys](../births.md) since the fence. If they have, `UNKNOWN` is the true answer, and the manual says so.
 
-If the paused node also owns some of the ranges, their new owner may not be able to tell. On a crowded machine 1 command of 5 was still left half done with `UNKNOWN`, against 5 of 5 before. I did not trace that run.
+If the paused node also owns some of the ranges, their new owner may not be able to tell. On a crowded machine 1 command of 5 was still left half done with `UNKNOWN`, against 5 of 5 before. That was traced later, by reading and then by a trial.
+
+A new owner takes the last verb on a replica for the last use of all the range's keys. A take-over's own verbs count too. So one change of owner after the write was due does no harm, but a second refuses it:
+with a paused proxy, a range that was moved once gave `OK`, and one that was moved twice `UNKNOWN`, in both tries of each. A paused node's ranges go to its standbys and soon come back, which is two.
+
+The ranges were deleted one after another, for hundreds of milliseconds after the pause, so the returns caught up with the command. Now [all but the first go out at once](../long-work-born-anew.md#long-commands), and 15 commands of 15 ended well. So did 15 of 15 of the old program that day, so that count proves little.
+
+**What is left.** A range that changes owner twice while the port itself stands still, or before a port that knows few ranges has found it. The reply is true. To end that, verbs would have to say whether they serve a request, since one WRITE may carry a start record and confirm a read.
 
 **Test.** `test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses` in `tests/test_fencing.py`.
