@@ -84,3 +84,7 @@ Lanes are no longer the limit, and etcd is off the path. Now the machines mostly
 - The planner emptied four nodes, mostly ones whose host took away 0.5 to 2 cores. The others then sent a fifth more bytes than the model's.
 - More lanes made more ranges, and so more packets, flushes and take-overs.
 - A proxy's two lanes were 75% to 93% busy, and its frames held under four items. Replies leave in order, so one slow owner held up every pipeline.
+
+## With the new planner and calmer standbys: edd4af77
+
+The questions: do fewer ranges and fewer take-overs close the gap to the model, also beside frozen nodes? Is one lane now better than two? Can a pool of shallow pipelines come near the C++ client?
