@@ -56,6 +56,10 @@ Other loads, in one or two pairs each:
 | Values of 256 KiB, 300 writes/s | 251; median write 2.49 ms | 254; 2.46 ms |
 | 500 writes/s, so nearly each is alone | 122; median write 0.84 ms, lookup 0.68 | 113; 0.87 ms and 0.64 |
 
+Later pairs ran at a load average of 250, and every run missed its target. Against 0.4.1's nodes, which take single calls, the CPU went from 2.55 and 2.53
+to 2.07 and 2.15 at 80,000 writes/s. At 100,000 both sides fell behind: 3.36 and 3.44 before, 3.70 and 2.49 after. Against new nodes at 150,000 both did too: 3.68, 2.89 and 4.33
+before, and 1.71, 1.71 and 1.90 after.
+
 **Frames alone gave only a quarter.** Many of the ledger's writes have a predecessor in their chain, and it has left the cache. So has the
 chain's place in the table. One write at a time, nothing can hide those two misses. Sixteen writes can take them side by side.
 
