@@ -324,11 +324,11 @@ absl::StatusOr<std::string> Add(const Request& request, Role role) {
   auto cluster = OpenCluster(request.dir);
   WEIR_TRY(cluster.status());
   Layout& layout = cluster->layout;
-  const uint64_t count_max =
-      NodeCountMax(role) - (role == Role::kCompute ? layout.Count(Role::kProxy) : 0);
-  if (layout.Count(role) >= count_max) {
+  const uint64_t count = layout.Count(role);
+  const uint64_t ports_end = NumberIn(layout.settings, "base-port") + PortsNeeded(role, count + 1);
+  if (count >= NodeCountMax(role) || ports_end > UINT16_MAX + 1) {
     return absl::ResourceExhaustedError(
-        fmt::format("a local cluster has ports for {} {} nodes", count_max, NameOf(role)));
+        fmt::format("a local cluster has ports for {} {} nodes", count, NameOf(role)));
   }
   if (const std::string obstacle = EtcdObstacle(layout); !obstacle.empty()) {
     return absl::UnavailableError(fmt::format("{}; start the cluster with `weir local up --dir {}`",

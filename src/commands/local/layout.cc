@@ -11,7 +11,7 @@
 namespace weir::local {
 namespace {
 
-// A node's port is the base port, plus one of these, plus its index.
+// A node's port is the first of its block, plus one of these, plus its place in that block.
 enum PortBlock : uint16_t {
   kResp = 0,
   kEtcdClient = 90,
@@ -26,9 +26,18 @@ std::string HostPort(const Layout& layout, PortBlock block, uint64_t index) {
   return fmt::format("127.0.0.1:{}", NumberIn(layout.settings, "base-port") + block + index);
 }
 
-// Proxies take the ports of compute nodes, from the last one down.
+constexpr uint64_t kBlockCountMax = 5;
+
+uint64_t CountPerBlock(Role role) {
+  constexpr uint64_t kCounts[] = {9, kMemoryMetrics - kMemoryNative, 60, 30};
+  return kCounts[static_cast<size_t>(role)];
+}
+
+// Proxies take the ports above those of compute nodes, from the last one down.
 uint64_t PortIndex(const Node& node) {
-  return node.role == Role::kProxy ? NodeCountMax(Role::kCompute) - 1 - node.index : node.index;
+  const uint64_t place = node.index % CountPerBlock(node.role);
+  return node.index / CountPerBlock(node.role) * kPortCount +
+         (node.role == Role::kProxy ? kEtcdClient - 1 - place : place);
 }
 
 std::string Url(const Layout& layout, PortBlock block, uint64_t index) {
@@ -117,9 +126,11 @@ std::string NameOf(Role role) {
 std::string CountSettingOf(Role role) { return role == Role::kProxy ? "proxies" : NameOf(role); }
 
 uint64_t NodeCountMax(Role role) {
-  constexpr uint64_t kCounts[] = {9, kMemoryMetrics - kMemoryNative, kEtcdClient - kResp,
-                                  kEtcdClient - kResp};
-  return kCounts[static_cast<size_t>(role)];
+  return CountPerBlock(role) * (role == Role::kEtcd ? 1 : kBlockCountMax);
+}
+
+uint64_t PortsNeeded(Role role, uint64_t count) {
+  return ((std::max<uint64_t>(count, 1) - 1) / CountPerBlock(role) + 1) * kPortCount;
 }
 
 std::string Node::name() const { return fmt::format("{}-{}", NameOf(role), index); }
@@ -140,7 +151,8 @@ uint64_t Layout::Count(Role role) const { return std::ranges::count(nodes, role,
 
 std::string Layout::Address(const Node& node) const {
   if (node.role == Role::kEtcd) return Url(*this, kEtcdClient, node.index);
-  return HostPort(*this, node.role == Role::kCompute ? kComputeNative : kMemoryNative, node.index);
+  return HostPort(*this, node.role == Role::kCompute ? kComputeNative : kMemoryNative,
+                  PortIndex(node));
 }
 
 std::string Layout::RespAddress(const Node& node) const {

@@ -15,13 +15,15 @@ namespace weir::local {
 enum class Role : uint8_t { kEtcd, kMemory, kCompute, kProxy };
 inline constexpr Role kRoles[] = {Role::kEtcd, Role::kMemory, Role::kCompute, Role::kProxy};
 
+// A cluster that outgrows one block of so many ports goes on in the next.
 inline constexpr uint64_t kPortCount = 500;
 
 std::string NameOf(Role role);
 // The setting that says how many there are.
 std::string CountSettingOf(Role role);
-// Compute nodes and proxies share theirs, as they share their ports.
 uint64_t NodeCountMax(Role role);
+// How many ports from the base on so many nodes need.
+uint64_t PortsNeeded(Role role, uint64_t count);
 
 struct Node {
   Role role = Role::kCompute;

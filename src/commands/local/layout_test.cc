@@ -22,9 +22,10 @@ TEST(Settings, DefaultsFitTheMachineAndYieldToFlags) {
   EXPECT_LE(*ParseSize(settings.at("pool-size")) * 8, kSmall.memory_size / 2);
 }
 
-TEST(Layout, TheLargestClusterHasDistinctPortsInItsBlock) {
+TEST(Layout, TheLargestClusterHasDistinctPortsInItsBlocks) {
   Settings settings{{"base-port", "7000"}};
-  for (const Role role : kRoles) settings[NameOf(role)] = std::to_string(NodeCountMax(role));
+  for (const Role role : kRoles)
+    settings[CountSettingOf(role)] = std::to_string(NodeCountMax(role));
   ASSERT_TRUE(CheckSettings(settings).ok());
   const Layout layout = Layout::Create("/cluster", settings);
   std::set<uint16_t> ports;
@@ -34,10 +35,12 @@ TEST(Layout, TheLargestClusterHasDistinctPortsInItsBlock) {
     }
   }
   EXPECT_EQ(*ports.begin(), 7000);
-  EXPECT_LE(*ports.rbegin(), 7499);
+  EXPECT_LE(*ports.rbegin(), 9499);
+  settings["base-port"] = "64000";
+  EXPECT_FALSE(CheckSettings(settings).ok());
 }
 
-TEST(Layout, ProxiesTakeThePortsThatComputeNodesLeave) {
+TEST(Layout, ProxiesAndComputeNodesShareNoPort) {
   Settings settings = WithDefaults({{"compute", "80"}, {"proxies", "10"}}, kSmall);
   ASSERT_TRUE(CheckSettings(settings).ok());
   const Layout layout = Layout::Create("/cluster", settings);
@@ -48,7 +51,7 @@ TEST(Layout, ProxiesTakeThePortsThatComputeNodesLeave) {
       EXPECT_TRUE(addresses.insert(address).second) << address;
     }
   }
-  for (const char* count : {"11", "-1"}) {
+  for (const char* count : {"151", "-1"}) {
     settings["proxies"] = count;
     EXPECT_FALSE(CheckSettings(settings).ok());
   }

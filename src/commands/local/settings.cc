@@ -43,14 +43,18 @@ absl::Status CheckSettings(const Settings& settings) {
     uint64_t max;
     std::string_view reason;
   };
-  const uint64_t ports_left = NodeCountMax(Role::kProxy) -
-                              std::min(NodeCountMax(Role::kProxy), NumberIn(settings, "compute"));
+  uint64_t port_count = 0;
+  for (const Role role : kRoles) {
+    const uint64_t count = std::min(NumberIn(settings, CountSettingOf(role)), NodeCountMax(role));
+    port_count = std::max(port_count, PortsNeeded(role, count));
+  }
+  const std::string ports_needed = fmt::format(": this cluster takes {} ports", port_count);
   const Bound bounds[] = {
       {"compute", 1, NodeCountMax(Role::kCompute), ""},
       {"memory", 3, NodeCountMax(Role::kMemory), ": every range has three copies"},
       {"etcd", 1, NodeCountMax(Role::kEtcd), ""},
-      {"proxies", 0, ports_left, ": they take the ports that compute nodes leave"},
-      {"base-port", 1, UINT16_MAX + 1 - kPortCount, ": a cluster takes 500 ports"},
+      {"proxies", 0, NodeCountMax(Role::kProxy), ""},
+      {"base-port", 1, UINT16_MAX + 1 - port_count, ports_needed},
   };
   for (const auto& [name, min, max, reason] : bounds) {
     const uint64_t number = NumberIn(settings, name);
