@@ -178,7 +178,20 @@ FeedPlan PlanFeedCopies(const LogExtents& sources, const FeedLogs& logs) {
   Keepers keepers = KeepersOf(logs);
   FeedPlan plan{.beyond_repair = FindBeyondRepair(logs)};
   for (const auto& [source, files] : sources) {
+    // Nearly all files lie in long runs that three nodes have whole.
+    wire::LogCoverage runs;
+    if (const auto own = keepers.find(source); own == keepers.end()) {
+      for (const LogExtent& file : files) runs.Add(file);
+    } else {
+      runs = own->second.coverage;
+    }
+    wire::LogCoverage doubtful;
+    for (const LogExtent& run : runs.Extents()) {
+      if (IsShort(run, keepers)) doubtful.Add(run);
+    }
+    if (doubtful.stream_count() == 0) continue;
     for (const LogExtent& file : files) {
+      if (doubtful.Missing(file) > 0) continue;
       while (IsShort(file, keepers)) {
         const auto chosen = ChooseKeeper(file, keepers);
         if (chosen == keepers.end()) {

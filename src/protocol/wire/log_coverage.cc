@@ -4,6 +4,11 @@ namespace weir::wire {
 
 void LogCoverage::Add(LogExtent extent) {
   std::map<Position, Position>& ends = streams_[extent.stream];
+  // Files mostly come in the order of their stream.
+  if (const auto last = ends.rbegin(); last != ends.rend() && last->second == extent.start) {
+    last->second = extent.end;
+    return;
+  }
   for (auto it = ends.upper_bound(extent.end); it != ends.begin(); it = ends.erase(it)) {
     if ((--it)->second < extent.start) break;
     extent.start = std::min(extent.start, it->first);
