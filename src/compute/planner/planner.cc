@@ -284,7 +284,7 @@ void Planner::AdoptOrphans(Look& look) {
     const Pace& pace = paces_.at(view.id());
     if (pace.looks_unowned < kLooksUntilOrphan || look.now < pace.busy_until) continue;
     if (look.plan.takes.size() == kAdoptionsPerLookMax) break;
-    if (!balancer) balancer = Weigh(look, By::kCount);
+    if (!balancer) balancer = Weigh(look);
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
     if (!lane || look.IsClosed(view.route.owner)) {
@@ -401,6 +401,7 @@ void Planner::SplitRanges(Look& look) {
     const bool is_hot = IsHot(look, view);
     if (!split.key.empty()) {
       split.reason = "a spread";
+      budget_.Fill();
       cut_at_ = look.now;
     } else if (IsOversized(look, view)) {
       // Halves of an ascending load would never fill, and the upper one would be dear to move.
@@ -435,9 +436,11 @@ void Planner::WatchLanes(Look& look) const {
   }
 }
 
-bool Planner::IsDormant(const Look& look, const RangeView& view) const {
-  const double expected = ExpectedShare(look.state, view.bounds());
-  return expected > 0 && (!traffic_.informed() || traffic_.share(view.id()) < expected / 2);
+const Spread* Planner::AwaitedSpread(const Look& look, const RangeView& view) const {
+  const Spread* spread = SpreadOf(look.state, view.bounds());
+  const bool has_come = spread != nullptr && traffic_.informed() &&
+                        traffic_.share(view.id()) >= spread->PartIn(view.bounds()) / 2;
+  return has_come ? nullptr : spread;
 }
 
 void Planner::EvenOut(Look& look) {
@@ -458,24 +461,25 @@ void Planner::EvenOut(Look& look) {
   const size_t urgent_count_max = std::max(calm_count_max, look.lanes.size());
   if (look.open_lane_count < look.lanes.size()) {
     const auto is_drained = [&](const RangeView& view) { return look.IsDrained(view.route.owner); };
-    for (const By by : {traffic_.informed() ? By::kShare : By::kCount, By::kExpectedShare}) {
-      if (give(Weigh(look, by, is_drained).EmptyClosedLanes(urgent_count_max), "")) return;
-      if (give(Weigh(look, by).EmptyClosedLanes(std::min(calm_count_max, budget_.left())), ""))
+    std::vector<const Spread*> kinds = {nullptr};
+    for (const auto& [prefix, spread] : look.state.spreads) kinds.push_back(&spread);
+    for (const Spread* spread : kinds) {
+      if (give(Weigh(look, spread, is_drained).EmptyClosedLanes(urgent_count_max), "")) return;
+      if (give(Weigh(look, spread).EmptyClosedLanes(std::min(calm_count_max, budget_.left())), ""))
         return;
     }
   }
   if (budget_.left() == 0) return;
-  if (!look.state.spreads.empty()) {
-    LaneBalancer balancer = Weigh(look, By::kExpectedShare);
+  for (const auto& [prefix, spread] : look.state.spreads) {
+    LaneBalancer balancer = Weigh(look, &spread);
     const double tolerance = kToleranceMin * balancer.MeanLoad();
-    // An operator waits for these, and they carry next to nothing.
-    if (give(std::move(balancer).Even(tolerance, tolerance, urgent_count_max), "for a spread"))
-      budget_.Fill();
+    const size_t count_max = std::min(urgent_count_max, budget_.left());
+    give(std::move(balancer).Even(tolerance, tolerance, count_max), "for a spread");
   }
   const size_t count_max = std::min(calm_count_max, budget_.left());
   const std::string_view reason = "to even out the lanes";
   if (!traffic_.informed()) {
-    give(Weigh(look, By::kCount).Even(HUGE_VAL, 0, count_max), reason);
+    give(Weigh(look).Even(HUGE_VAL, 0, count_max), reason);
   } else if (!give(EvenByLoad(look, count_max), reason)) {
     give(CutLinks(look), "to keep lanes on few memory nodes");
   }
@@ -487,7 +491,7 @@ std::vector<LaneBalancer::Move> Planner::EvenByLoad(const Look& look, size_t cou
   const auto may_move = [&](const RangeView& view) {
     return !is_cutting || look.now < paces_.at(view.id()).reshaped_at + kCuttingTime;
   };
-  const LaneBalancer balancer = Weigh(look, By::kShare, may_move);
+  const LaneBalancer balancer = Weigh(look, nullptr, may_move);
   const double relative_tolerance = Tolerance(traffic_);
   const double tolerance = relative_tolerance * balancer.MeanLoad();
   if (!balancer.IsUneven(tolerance)) return {};
@@ -518,19 +522,20 @@ std::vector<LaneBalancer::Move> Planner::CutLinks(const Look& look) {
            traffic_.share(view.id()) > share_min && !traffic_.Ascends(view.id()) &&
            look.now >= paces_.at(view.id()).reshaped_at + kTimeBetweenMoves;
   };
-  LaneBalancer balancer = Weigh(look, By::kShare, may_move);
+  LaneBalancer balancer = Weigh(look, nullptr, may_move);
   const double tolerance = kToleranceMin * 3 / 4 * balancer.MeanLoad();
   const size_t count_max = std::max<size_t>(2, look.cluster_view.ranges.size() / 64);
   return std::move(balancer).CutLinks(tolerance, std::min(count_max, budget_.left()));
 }
 
-LaneBalancer Planner::Weigh(const Look& look, By by,
+LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
                             const std::function<bool(const RangeView&)>& may_move) const {
   LaneBalancer balancer;
   // The unit is the mean range.
   const auto range_count = static_cast<double>(look.cluster_view.ranges.size());
   const double idle_weight = std::max(kIdleWeight, 1 - traffic_.total_share());
-  const double fair_load = by == By::kShare ? range_count / look.open_lane_count : 0;
+  const double fair_load =
+      spread == nullptr && traffic_.informed() ? range_count / look.open_lane_count : 0;
   for (const LaneId& lane_id : look.lanes) {
     balancer.AddLane(lane_id.node, look.IsClosed(lane_id),
                      {strain_.strained(lane_id), strain_.handicap(lane_id) * fair_load});
@@ -550,15 +555,15 @@ LaneBalancer Planner::Weigh(const Look& look, By by,
         (look.IsDrained(view.route.owner) ||
          (view.served->learner.empty() && look.now >= pace.moved_at + kTimeBetweenMoves &&
           !look.state.IsAssigned(view.bounds())));
-    const double load = by == By::kCount   ? 1
-                        : by == By::kShare ? idle_weight + range_count * traffic_.share(view.id())
-                                           : range_count * ExpectedShare(look.state, view.bounds());
-    // A dormant range is moved only for its expected share, and counts for nothing by number.
-    const bool is_dormant = IsDormant(look, view);
-    if (load == 0 || (is_dormant && by == By::kCount)) continue;
-    balancer.Add(
-        *lane, {i, load}, replicas,
-        movable && is_dormant == (by == By::kExpectedShare) && (!may_move || may_move(view)));
+    const double load = spread != nullptr ? range_count * spread->PartIn(view.bounds())
+                        : traffic_.informed()
+                            ? idle_weight + range_count * traffic_.share(view.id())
+                            : 1;
+    // A dormant range is moved only for its spread, and counts for nothing by number.
+    const Spread* awaited = AwaitedSpread(look, view);
+    if (load == 0 || (spread == nullptr && awaited != nullptr && !traffic_.informed())) continue;
+    balancer.Add(*lane, {i, load}, replicas,
+                 movable && awaited == spread && (!may_move || may_move(view)));
   }
   return balancer;
 }

@@ -86,7 +86,7 @@ class Planner {
       : options_(options),
         random_(options.seed),
         joins_(options.range_size),
-        repairs_(options.replace_after),
+        repairs_(options.replace_after, /*replaces_laggards=*/!options.fixed_replicas),
         replica_balancer_(options.range_size, options.fixed_replicas) {}
 
   // `etcd_heard_at` is when the latest call to etcd began, or Instant::min() if that failed. The
@@ -111,7 +111,6 @@ class Planner {
     double piece_part = 0;
   };
   struct Look;
-  enum class By : uint8_t { kCount, kShare, kExpectedShare };
 
   void UpdatePaces(const Look& look);
   void NoteArrivals(const Look& look);
@@ -128,15 +127,16 @@ class Planner {
   // Empty if it needs none, or if a sample must first show where.
   std::string FindLoadCut(Look& look, const RangeView& view);
   void WatchLanes(Look& look) const;
-  // Whether it is placed for the load of a Spread, which has yet to come.
-  bool IsDormant(const Look& look, const RangeView& view) const;
+  // A range is dormant while it is placed for a load that has yet to come. Null if it is not.
+  const Spread* AwaitedSpread(const Look& look, const RangeView& view) const;
   void EvenOut(Look& look);
   std::vector<LaneBalancer::Move> EvenByLoad(const Look& look, size_t count_max);
   std::vector<LaneBalancer::Move> CutLinks(const Look& look);
   void PlaceCopies(Look& look);
   std::vector<ReplicaBalancer::Candidate> FreeToSpread(const Look& look) const;
-  // Only ranges for which `may_move` holds, if it is given, are movable.
-  LaneBalancer Weigh(const Look& look, By by,
+  // By the load of that spread; or else by the shares, if there are any, or by number. Only ranges
+  // for which `may_move` holds, if it is given, are movable.
+  LaneBalancer Weigh(const Look& look, const Spread* spread = nullptr,
                      const std::function<bool(const RangeView&)>& may_move = nullptr) const;
   void Give(Look& look, const RangeView& view, const LaneId& lane_id, std::string_view reason);
 

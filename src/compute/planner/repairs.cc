@@ -9,6 +9,13 @@ namespace {
 // A copy that says it has failed is not about to come back, as a silent node may be.
 constexpr Duration kFailurePatience = 5s;
 constexpr Duration kLearnerPatienceMin = 10s;
+// A copy is behind for a moment after each take-over.
+constexpr Duration kBehindTimeMin = 1s;
+// A slow node's copies catch up now and then, so its lag ends only after so long without any.
+constexpr Duration kLagGapMax = 10s;
+constexpr Duration kLagPatienceMin = 10s;
+// A node that was relieved gets no more copies for so long.
+constexpr Duration kSparingTime = 30min;
 constexpr Duration kEvictionPause = 2s;
 constexpr size_t kEvictionsPerLookMax = 32;
 
@@ -69,13 +76,14 @@ Repairs::Steps Repairs::Decide(Instant now, const ClusterState& state, const Sur
     for (const auto& [zone, nodes] : FindDownZones(state, placement, cluster_view)) {
       for (const std::string& node : nodes) away_since_[node] = now;
     }
+    NoteLags(now, cluster_view, placement);
     NoteFillings(now, survey, cluster_view);
     PlanReconfigures(now, state, cluster_view, placement, is_moving, steps);
     PlanEvictions(now, cluster_view, steps);
     PlanWriteOffs(survey, cluster_view, steps);
   }
-  steps.watchful = !away_since_.empty() || !failed_since_.empty() || !next_evictions_.empty() ||
-                   !steps.write_offs.empty() ||
+  steps.watchful = !away_since_.empty() || !failed_since_.empty() || !lags_.empty() ||
+                   !next_evictions_.empty() || !steps.write_offs.empty() ||
                    !std::ranges::all_of(cluster_view.ranges, &RangeView::IsWhole);
   return steps;
 }
@@ -99,6 +107,56 @@ void Repairs::NoteTroubles(Instant now, const Survey& survey, const ClusterView&
       }
     }
   }
+}
+
+void Repairs::NoteLags(Instant now, const ClusterView& cluster_view, Placement& placement) {
+  auto was_behind = std::exchange(behind_since_, {});
+  for (const RangeView& view : cluster_view.ranges) {
+    if (view.served == nullptr || view.bytes_if_plain) continue;
+    const std::vector<std::string>& members = view.route.range.replicas;
+    // A replacement that has begun goes on.
+    if (!view.served->learner.empty() && !FindLaggard(view, placement).empty())
+      lags_.at(FindLaggard(view, placement)).seen_at = now;
+    const auto is_behind = [&](const std::string& node) {
+      return !Has(view.served->caught_up, node);
+    };
+    if (std::ranges::count_if(members, is_behind) != 1) continue;
+    const std::string& node = *std::ranges::find_if(members, is_behind);
+    if (away_since_.contains(node) || view.kept.contains(node)) continue;
+    const Copy copy{view.id(), node};
+    const Instant since = behind_since_[copy] = was_behind.try_emplace(copy, now).first->second;
+    if (now < since + kBehindTimeMin) continue;
+    Lag& lag = lags_.try_emplace(node, Lag{since}).first->second;
+    lag.seen_at = now;
+    lag.ranges.insert(view.id());
+    if (IsOverdue(lag)) spared_until_[node] = now + kSparingTime;
+  }
+  std::erase_if(lags_, [&](const auto& entry) {
+    return away_since_.contains(entry.first) || now > entry.second.seen_at + kLagGapMax;
+  });
+  std::erase_if(spared_until_, [&](const auto& entry) { return entry.second <= now; });
+  for (const auto& [node, lag] : lags_) {
+    if (lag.seen_at == now || now >= lag.since + kLagGapMax) placement.NoteAiling(node);
+  }
+  for (const auto& [node, until] : spared_until_) placement.NoteAiling(node);
+}
+
+bool Repairs::IsOverdue(const Lag& lag) const {
+  return replaces_laggards_ && lag.seen_at >= lag.since + std::max(replace_after_, kLagPatienceMin);
+}
+
+// If no node does better, the load is the cause.
+std::string Repairs::FindLaggard(const RangeView& view, const Placement& placement) const {
+  const auto does_better = [&](const Placement::Node& node) {
+    return !node.ailing && !node.draining && !view.HasMember(std::string(node.name));
+  };
+  for (const auto& [node, lag] : lags_) {
+    if (view.HasMember(node) && lag.ranges.contains(view.id()) && IsOverdue(lag) &&
+        std::ranges::any_of(placement.nodes(), does_better)) {
+      return node;
+    }
+  }
+  return "";
 }
 
 void Repairs::NoteFillings(Instant now, const Survey& survey, const ClusterView& cluster_view) {
@@ -146,16 +204,26 @@ void Repairs::PlanReconfigures(Instant now, const ClusterState& state,
                                IsMoving is_moving, Steps& steps) const {
   std::vector<std::string> leaving;
   for (const auto& [node, member] : state.members) {
-    if (member.lost || state.IsDraining(node) || away_since_.contains(node))
+    if (member.lost || state.IsDraining(node) || away_since_.contains(node) || lags_.contains(node))
       leaving.push_back(node);
   }
   std::map<std::string, size_t> learner_counts;
+  std::map<std::string, size_t> source_counts;
+  const auto sources_of = [](const RangeView& view) {
+    return view.bytes() > kLargeCopyBytes ? view.served->caught_up : std::vector<std::string>();
+  };
+  const auto is_spent = [&](const std::string& node) {
+    return source_counts[node] >= kLargeCopiesPerSourceMax;
+  };
   std::vector<std::pair<const RangeView*, std::vector<std::string>>> ranges;
   for (const RangeView& view : cluster_view.ranges) {
     if (view.served == nullptr) continue;
     const auto is_member = [&](const std::string& node) { return view.HasMember(node); };
     if (view.bytes_if_plain && std::ranges::none_of(leaving, is_member)) continue;
     ++learner_counts[view.served->learner];
+    if (!view.served->learner.empty()) {
+      for (const std::string& node : sources_of(view)) ++source_counts[node];
+    }
     if (!is_moving(view.id())) ranges.emplace_back(&view, Keepers(now, state, view));
   }
   std::ranges::stable_partition(
@@ -164,24 +232,29 @@ void Repairs::PlanReconfigures(Instant now, const ClusterState& state,
     const RangeView& view = *range;
     const std::vector<std::string>& members = view.route.range.replicas;
     const std::string& learner = view.served->learner;
-    // A draining node's copy goes only while the other two are sound.
-    const auto draining = std::ranges::find_if(
-        wanted, [&](const std::string& node) { return state.IsDraining(node); });
-    if (draining != wanted.end() && wanted == members &&
+    // The copy of a node that drains or lags goes only while the other two are sound.
+    const std::string laggard = FindLaggard(view, placement);
+    const auto leaver = std::ranges::find_if(
+        wanted, [&](const std::string& node) { return state.IsDraining(node) || node == laggard; });
+    if (leaver != wanted.end() && wanted == members &&
         std::ranges::all_of(members, [&](const std::string& node) {
-          return node == *draining || Has(view.served->caught_up, node);
+          return node == *leaver || Has(view.served->caught_up, node);
         })) {
-      wanted.erase(draining);
+      wanted.erase(leaver);
     }
     std::string newcomer;
     if (wanted.size() < kReplicaCount && CanCommit(state, view) &&
         !IsHeldByDispute(state, view, wanted)) {
+      if (learner.empty() && std::ranges::any_of(sources_of(view), is_spent)) continue;
       const auto filling = fillings_.find(view.id());
       newcomer = placement.Choose(
           view, wanted, filling != fillings_.end() ? filling->second.stalled : Filling().stalled);
     }
     if (!newcomer.empty()) {
       if (newcomer != learner && learner_counts[newcomer]++ >= kLearnersPerNodeMax) continue;
+      if (learner.empty()) {
+        for (const std::string& node : sources_of(view)) ++source_counts[node];
+      }
       wanted.push_back(newcomer);
     }
     // A member stays until it can be replaced.

@@ -101,6 +101,36 @@ TEST_F(RepairsTest, AFailedCopyIsReplaced) {
   EXPECT_THAT(Wanted(Look(5s, fail)), ElementsAre("m1", "m2", "m3"));
 }
 
+TEST_F(RepairsTest, ACopyThatKeepsFallingBehindIsReplacedIfAnotherNodeDoesBetter) {
+  for (int second = 0; second < 60; second += 6) {
+    lagging = {"m1"};
+    for (int i = 0; i < 3; ++i) EXPECT_THAT(Wanted(Look(1s)), IsEmpty());
+    lagging = {};
+    Look(3s);
+  }
+  lagging = {"m1"};
+  Look(1s);
+  EXPECT_THAT(Wanted(Look(1s)), ElementsAre("m0", "m2", "m3"));
+  state.drains = {{"m3", "m3"}, {"m4", "m4"}};
+  EXPECT_THAT(Wanted(Look(1s)), IsEmpty());
+}
+
+TEST_F(RepairsTest, OneThatHasCaughtUpGetsItsFullTimeAgain) {
+  for (int round = 0; round < 2; ++round) {
+    lagging = {"m1"};
+    for (int i = 0; i < 10; ++i) EXPECT_THAT(Wanted(Look(5s)), IsEmpty());
+    lagging = {};
+    Look(11s);
+  }
+}
+
+TEST_F(RepairsTest, ASourceSendsOnlyAFewLargeCopiesAtATime) {
+  for (int i = 1; i < 20; ++i) Split(Key(i));
+  for (auto& [start, range] : ranges) range.bytes = kGiB;
+  Lose("m1");
+  EXPECT_THAT(Look(1s).reconfigures, SizeIs(Repairs::kLargeCopiesPerSourceMax));
+}
+
 TEST_F(RepairsTest, CopiesAreSpreadAndBounded) {
   for (int i = 1; i < 100; ++i) Split(Key(i));
   Lose("m1");

@@ -340,7 +340,8 @@ void ReplicaBalancer::WeighRanges(Instant now, const ClusterState& state,
     const bool ascends = traffic.Ascends(view.id());
     const bool counts_at_once = share < lasting || (view.bytes() <= empty_size && !ascends);
     load = counts_at_once ? share : std::lerp(ascends ? 0 : share, lasting, kept);
-    const double expected = ExpectedShare(state, view.bounds());
+    const Spread* spread = SpreadOf(state, view.bounds());
+    const double expected = spread != nullptr ? spread->PartIn(view.bounds()) : 0;
     shares.push_back({view.bytes() + (expected > 0 ? 0 : empty_size), *load, expected});
     total_size += shares.back().bytes;
   }

@@ -150,6 +150,17 @@ TEST(ReplicaBalancer, RangesThatLackACopyStayAndRepairsComeFirst) {
   }
 }
 
+TEST(ReplicaBalancer, ANodeThatCannotKeepUpIsRelievedAndNotFilledAgain) {
+  Spread trial(1, 1, 4);
+  trial.Fill(16).Run(20s);
+  ASSERT_THAT(trial.Inventory("m3").replicas, testing::SizeIs(testing::Ge(10)));
+  trial.lagging = {"m3"};
+  trial.Run(70s);
+  EXPECT_THAT(trial.Inventory("m3").replicas, IsEmpty());
+  trial.lagging = {};
+  EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(2min); }), 0);
+}
+
 TEST(ReplicaBalancer, SwampedNodesAreRelievedThoughOneOfThemLags) {
   Spread trial(6, 1, 18);
   trial.Fill(1, 0);

@@ -37,10 +37,12 @@ double Division::LowerPart(double share) const {
   return std::floor(count / 2) / count;
 }
 
-double ExpectedShare(const ClusterState& state, const Bounds& keys) {
-  double share = 0;
-  for (const auto& [prefix, spread] : state.spreads) share = std::max(share, spread.PartIn(keys));
-  return share;
+const Spread* SpreadOf(const ClusterState& state, const Bounds& keys) {
+  std::pair<const Spread*, double> best(nullptr, 0);
+  for (const auto& [prefix, spread] : state.spreads) {
+    if (const double part = spread.PartIn(keys); part > best.second) best = {&spread, part};
+  }
+  return best.first;
 }
 
 std::string FindSpreadCut(const Spread& spread, const Division& division, const Bounds& range) {

@@ -27,8 +27,8 @@ class Division {
   size_t piece_count_;
 };
 
-// The share of the load that the keys would have, if all of it went to one Spread.
-double ExpectedShare(const ClusterState& state, const Bounds& keys);
+// The one of whose load the keys would have the largest part; null if there is none.
+const Spread* SpreadOf(const ClusterState& state, const Bounds& keys);
 
 // Where the range is to be cut next; empty if nowhere.
 std::string FindSpreadCut(const Spread& spread, const Division& division, const Bounds& range);

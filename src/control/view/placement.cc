@@ -154,6 +154,10 @@ bool Placement::HasRoom(const Node& node, const RangeView& view) const {
   return node.room - Cost(node, bytes, held) >= (1 - kFillMax) * node.capacity;
 }
 
+void Placement::NoteAiling(std::string_view name) {
+  if (const auto it = indexes_.find(name); it != indexes_.end()) nodes_[it->second].ailing = true;
+}
+
 void Placement::Add(const RangeView& view, std::string_view name) {
   const auto it = indexes_.find(name);
   if (it == indexes_.end()) return;

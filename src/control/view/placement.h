@@ -38,7 +38,7 @@ class Placement {
     std::string_view name;
     std::string_view zone;
     bool draining = false;
-    bool ailing = false;  // It has a failed copy.
+    bool ailing = false;  // It has a failed copy, or does not keep up with those that it has.
     size_t count = 0;
     size_t count_max = 0;
     double bytes = 0;     // Of its copies.
@@ -68,6 +68,7 @@ class Placement {
   // Whether the node can take a copy of the range, and keep the room that writes need. Only a range
   // without a quorum may use that up.
   bool HasRoom(const Node& node, const RangeView& view) const;
+  void NoteAiling(std::string_view name);
   void Add(const RangeView& view, std::string_view name);
   void Remove(const RangeView& view, std::string_view name);
 
@@ -75,7 +76,7 @@ class Placement {
   // nor among `company`, the nodes that will have its other copies. Empty if there is none.
   //
   // It prefers, in this order: another zone than the company's, the range's learner, a node
-  // without failed copies, one without a copy from before a split, which may be the last with the
+  // that is not ailing, one without a copy from before a split, which may be the last with the
   // upper keys, one that holds some of the range already, one that is not nearly full, one
   // with the least queued if the range is short of a copy, and the lightest, with a small allowance
   // for those that the range's owner uses anyway. Those that have `stalled` on this range come
