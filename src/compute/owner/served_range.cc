@@ -100,7 +100,8 @@ void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
 Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Item to) {
   return [this, to](const auto& result) {
     if (!result.ok()) return lane_.replies.Fail(to, result.code, result.body);
-    if (!time_.MayHavePassed(result.reply.deadline)) return lane_.replies.Succeed(to, result.body);
+    if (!time_.MayHavePassedWhenAsked(result.reply.deadline))
+      return lane_.replies.Succeed(to, result.body);
     const wire::LookupBatch::Item asked = result.asked();
     const wire::Get request{.key = asked.key, .presence_only = asked.presence_only};
     if (!log_.range().bounds.Contains(request.key)) return lane_.replies.Fail(to, Code::kRetry);
@@ -111,7 +112,8 @@ Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Item to) {
 Reads<wire::Lookup>::Done ServedRange::CheckingUnexpired(Item to) {
   return [this, to](const auto& result) {
     if (!result.ok()) return lane_.replies.Fail(to, result.code, result.body);
-    if (!time_.MayHavePassed(result.reply.deadline)) return lane_.replies.Succeed(to, result.body);
+    if (!time_.MayHavePassedWhenAsked(result.reply.deadline))
+      return lane_.replies.Succeed(to, result.body);
     lane_.replies.Fail(to, Code::kExpired, "the key may have expired");
   };
 }

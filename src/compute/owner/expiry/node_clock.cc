@@ -41,7 +41,7 @@ bool NodeClock::responsive() const {
 
 void NodeClock::Ask() {
   asking_since_ = loop_.now();
-  const auto on_answer = [this, asked = all_.Now(),
+  const auto on_answer = [this, asked = all_.OnQuestion(),
                           own_wall_time = Duration(loop_.WallTime())](const auto& result) {
     asking_since_.reset();
     const wire::ReadClock::Reply& reply = result.reply;

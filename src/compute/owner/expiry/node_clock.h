@@ -9,8 +9,11 @@
 
 namespace weir::owner {
 
-// A point in a lane's work. Moments are ordered by their numbers, which no clock can upset.
+// A point in a lane's work. Moments are ordered by their numbers, which no clock can upset. Those
+// between two questions have the same.
 struct Moment {
+  bool operator==(const Moment&) const = default;
+
   uint64_t number = 0;
   Instant at;  // Only to limit waits.
 };
@@ -61,18 +64,23 @@ class NodeClocks {
 
   // The peer must not outlive this.
   NodeClock& Of(Peer& peer) { return clocks_.try_emplace(&peer, loop_, peer, *this).first->second; }
-  Moment Now() { return {++moment_count_, loop_.now()}; }
+  Moment Now() const { return {question_count_ + 1, loop_.now()}; }
+  // For a question that leaves now. Later moments have a higher number.
+  Moment OnQuestion() { return {++question_count_, loop_.now()}; }
+  uint64_t answer_count() const { return answer_count_; }
 
   // Runs the task once any question has been answered, or has failed.
   void AfterNextAnswer(Task task) { listeners_.push_back(std::move(task)); }
   void OnAnswer() {
+    ++answer_count_;
     for (Task& task : std::exchange(listeners_, {})) task();
   }
 
  private:
   io::Loop& loop_;
   std::map<const Peer*, NodeClock> clocks_;
-  uint64_t moment_count_ = 0;
+  uint64_t question_count_ = 0;
+  uint64_t answer_count_ = 0;
   std::vector<Task> listeners_;
 };
 

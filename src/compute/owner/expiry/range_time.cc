@@ -59,10 +59,19 @@ UnixMs RangeTime::GuessLag() const {
   return std::min(now.disputed, now.latest - now.earliest);
 }
 
-bool RangeTime::MayHavePassed(UnixMs deadline) {
-  if (deadline == 0) return false;
+UnixMs RangeTime::GuessLatest() const {
   const std::optional<TimeSpan> now = clocks_.Guess();
-  return !now || deadline <= At(*now).latest;
+  return now ? At(*now).latest : UINT64_MAX;
+}
+
+bool RangeTime::MayHavePassed(UnixMs deadline) {
+  return deadline != 0 && deadline <= GuessLatest();
+}
+
+bool RangeTime::MayHavePassedWhenAsked(UnixMs deadline) {
+  if (deadline == 0) return false;
+  if (std::exchange(guessed_in_, lane_.loop.now()) != lane_.loop.now()) guess_ = GuessLatest();
+  return deadline <= std::max(guess_, log_.state().time);
 }
 
 bool RangeTime::AnyMayHavePassed() {

@@ -34,6 +34,8 @@ class RangeTime {
   // Whether the deadline, which may be 0, may have passed. It is a guess, and only says when to
   // ask.
   bool MayHavePassed(UnixMs deadline);
+  // The same for a replica's answer. Its request came before this turn, so one guess does for all.
+  bool MayHavePassedWhenAsked(UnixMs deadline);
   // Whether that may be so of any value at the commit point.
   bool AnyMayHavePassed();
 
@@ -68,6 +70,7 @@ class RangeTime {
 
   using Step = absl::AnyInvocable<void(TimeSpan, Replicator::Waiter)>;
 
+  UnixMs GuessLatest() const;
   // No value that is alive at the end of the log expires earlier. 0 if none has a deadline.
   UnixMs NextDeadline() const { return log_.state().deadlines.FirstAfter(log_.state().time); }
   // At the commit point, if keys should have expired by `due`.
@@ -86,6 +89,8 @@ class RangeTime {
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;
   ReplicaClocks clocks_;
+  Instant guessed_in_ = Instant::min();  // That turn.
+  UnixMs guess_ = 0;
   UnixMs due_ = 0;  // What the clocks showed before the last freeze.
   TimeStops stops_;
   std::vector<Replicator::Waiter> paused_;

@@ -24,6 +24,12 @@ void ReplicaClocks::AskSince(Moment moment) {
 }
 
 std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
+  const std::tuple when(moment, lane_.loop.now(), lane_.clocks.answer_count());
+  if (last_vote_.when != when) last_vote_ = {when, Vote(moment)};
+  return last_vote_.span;
+}
+
+std::optional<TimeSpan> ReplicaClocks::Vote(Moment moment) const {
   ClockVote vote(log_.state().votes().needed());
   bool more_will_answer = false;
   ForEachClock([&](const NodeClock& clock, size_t votes) {

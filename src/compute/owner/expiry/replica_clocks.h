@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "compute/owner/lane.h"
 #include "compute/owner/replication/replicator.h"
@@ -30,6 +31,7 @@ class ReplicaClocks {
  private:
   template <class Visit>
   void ForEachClock(Visit visit) const;
+  std::optional<TimeSpan> Vote(Moment moment) const;
   void Listen();
   void Review();
   void OnDelay();
@@ -37,6 +39,11 @@ class ReplicaClocks {
   Lane& lane_;
   Replicator& log_;
   std::multimap<uint64_t, std::pair<Moment, Waiter>> waiters_;  // By the moment's number.
+  // The writes of one turn all ask the same.
+  struct {
+    std::tuple<Moment, Instant, uint64_t> when;  // The moment, the turn and the count of answers.
+    std::optional<TimeSpan> span;
+  } last_vote_;
   bool listening_ = false;
   io::Deferred review_{lane_.loop, [this] { Review(); }};
   io::Timer delay_timer_{lane_.loop, [this] { OnDelay(); }};

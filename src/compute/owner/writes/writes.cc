@@ -275,7 +275,8 @@ void Writes::Queue(Attempt& write) {
   }
   Kept kept = Keep(write);
   kept->queued = lane_.clocks.Now();
-  if (NeedsClocks(*kept)) time_.clocks().AskSince(kept->queued);
+  if (NeedsClocks(*kept) && std::exchange(asked_since_, kept->queued) != kept->queued)
+    time_.clocks().AskSince(kept->queued);
   named->second->queue.Push(std::move(kept));
 }
 
@@ -389,13 +390,19 @@ void Writes::Group::Foresee(const void* group) {
   batch.writes.groups_.prefetch(batch.name);
 }
 
+// The list may grow meanwhile, and each visit may end its own group.
+template <class Visit>
+void Writes::ForEach(const std::vector<Group*>& groups, Visit visit) {
+  for (size_t i = 0; i < groups.size(); ++i) {
+    if (i + 4 < groups.size()) PrefetchObject(*groups[i + 4]);
+    if (i + 2 < groups.size()) Group::Foresee(groups[i + 2]);
+    visit(*groups[i]);
+  }
+}
+
 // So that the writes that arrive together share a batch. One that ends at once is due again.
 void Writes::BeginDueBatches() {
-  for (size_t i = 0; i < due_groups_.size(); ++i) {
-    if (i + 4 < due_groups_.size()) PrefetchObject(*due_groups_[i + 4]);
-    if (i + 2 < due_groups_.size()) Group::Foresee(due_groups_[i + 2]);
-    BeginBatch(*due_groups_[i]);
-  }
+  ForEach(due_groups_, [this](Group& batch) { BeginBatch(batch); });
   due_groups_.clear();
 }
 
@@ -574,11 +581,7 @@ Writes::Stage Writes::Decide(Group& batch) {
   const std::optional<TimeSpan> clocks =
       NeedsClocks(write) ? time_.clocks().Since(write.queued) : TimeSpan{logged_time, logged_time};
   if (!clocks) {
-    time_.clocks().Await(write.queued,
-                         lifetime_.Guard([this, &batch](std::optional<TimeSpan> span) {
-                           if (!span) batch.failure = Code::kRetry;
-                           Resume(batch, Stage::kAwaitsClocks);
-                         }));
+    AwaitClocks(batch, write.queued);
     return Stage::kAwaitsClocks;
   }
   if (NamesDeadlineBetween(write.steps, clocks->latest, logged_time))
@@ -609,6 +612,22 @@ Writes::Stage Writes::Decide(Group& batch) {
   if (effect.outcomes.capacity() <= Quota::kSmallSize)
     shared_.outcomes = std::move(effect.outcomes);
   return next;
+}
+
+// The batches that queued at one moment wait together.
+void Writes::AwaitClocks(Group& batch, Moment since) {
+  std::shared_ptr<std::vector<Group*>> batches = last_awaiting_.lock();
+  if (std::exchange(last_awaited_, since) != since || batches == nullptr) {
+    last_awaiting_ = batches = std::make_shared<std::vector<Group*>>();
+    time_.clocks().Await(since, lifetime_.Guard([this, batches](std::optional<TimeSpan> span) {
+      last_awaiting_.reset();
+      ForEach(*batches, [&](Group& waiting) {
+        if (!span) waiting.failure = Code::kRetry;
+        Resume(waiting, Stage::kAwaitsClocks);
+      });
+    }));
+  }
+  batches->push_back(&batch);
 }
 
 Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <memory>
 #include <vector>
 
 #include "common/base/fifo.h"
@@ -133,6 +134,8 @@ class Writes {
   bool HasRoomToWait(const Attempt& write);
   void EndWait(const Attempt& write);
 
+  template <class Visit>
+  static void ForEach(const std::vector<Group*>& groups, Visit visit);
   void BeginDueBatches();
   void BeginBatch(Group& batch);
   void FormBatch(Group& batch);
@@ -145,6 +148,7 @@ class Writes {
   void Resume(Group& batch, Stage from);
   // Of the first undecided write. Returns kDeciding, unless the batch must pause.
   Stage Decide(Group& batch);
+  void AwaitClocks(Group& batch, Moment since);
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);
   void EndBatch(Group& batch);
   bool HasWaitedTooLong(const Attempt& write) const;
@@ -163,6 +167,9 @@ class Writes {
   absl::flat_hash_map<uint64_t, Pool<Group>::Pointer> groups_;  // By name.
   std::vector<Group*> due_groups_;
   io::Deferred turn_end_{lane_.loop, [this] { BeginDueBatches(); }};
+  Moment asked_since_;  // The clocks were last asked for it.
+  Moment last_awaited_;
+  std::weak_ptr<std::vector<Group*>> last_awaiting_;
   Fifo<Group*> paced_groups_;  // They wait for the unforeseen bytes to commit.
   size_t unforeseen_size_ = 0;
   size_t waiting_bytes_ = 0;  // In `admission_` and `groups_`.
