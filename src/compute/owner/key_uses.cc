@@ -13,7 +13,7 @@ namespace {
 // Longer than any lease. A deadline that is further off was meant for another clock.
 constexpr Duration kReach = 2min;
 constexpr uint64_t kOverdueUsMax = std::chrono::years(100) / 1us;
-constexpr size_t kIntervalCountMax = 16;
+constexpr size_t kIntervalCountMax = 64;
 // With more pending writes than this, a request is taken to meet one of them.
 constexpr size_t kSearchedCountMax = 2048;
 constexpr size_t kBurstSize = 16;
@@ -46,11 +46,23 @@ void KeyUses::Past::NoteOtherOwner(Instant time, Instant now) {
 }
 
 void KeyUses::Past::NoteInterval(const Interval& interval) {
+  WEIR_CHECK(interval.time >= any_interval_.LastNotBy(kNobody));
   any_interval_.Note(interval.time, interval.sender);
   if (intervals_.size() < kIntervalCountMax) return intervals_.push_back(interval);
   Interval& oldest = intervals_[oldest_interval_++ % kIntervalCountMax];
   floor_.Note(oldest.time, oldest.sender);
   oldest = interval;
+}
+
+// They were noted in order, so it need look only at the latest.
+bool KeyUses::Past::HasInterval(const KeySpan& keys, Sender not_by, Instant since) const {
+  for (size_t age = 1; age <= intervals_.size(); ++age) {
+    const Interval& interval =
+        intervals_[(oldest_interval_ + intervals_.size() - age) % kIntervalCountMax];
+    if (interval.time < since) break;
+    if (interval.sender != not_by && interval.span.view().Overlaps(keys)) return true;
+  }
+  return false;
 }
 
 KeyUses::KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots,
@@ -184,7 +196,7 @@ bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Pl
   }
   past_.any_.Note(now, sender);
   for (const KeySlots::Key key : keys.slots) lane_.slots_.NoteUse(key, now, sender);
-  if (keys.slots.empty()) past_.NoteInterval({KeptKeySpan(keys.span), now, sender});
+  if (keys.slots.empty()) past_.NoteInterval({now, sender, KeptKeySpan(keys.span)});
   return meets;
 }
 
@@ -195,12 +207,8 @@ bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
   // Slots cannot be searched by a span.
   if (write.slots.empty() || counts(past_.floor_)) return true;
   const auto slot_counts = [&](KeySlots::Key key) { return counts(lane_.slots_.UseOf(key)); };
-  const auto interval_counts = [&](const Past::Interval& interval) {
-    return interval.time >= since && interval.sender != sender &&
-           interval.span.view().Overlaps(write.span.view());
-  };
   return std::ranges::any_of(write.slots, slot_counts) ||
-         (counts(past_.any_interval_) && std::ranges::any_of(past_.intervals_, interval_counts));
+         (counts(past_.any_interval_) && past_.HasInterval(write.span.view(), sender, since));
 }
 
 bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {

@@ -79,12 +79,13 @@ class KeyUses {
     friend KeyUses;
 
     struct Interval {
-      KeptKeySpan span;
       Instant time;
       Sender sender;
+      KeptKeySpan span;
     };
 
     void NoteInterval(const Interval& interval);
+    bool HasInterval(const KeySpan& keys, Sender not_by, Instant since) const;
 
     Use any_;    // Of any key.
     Use floor_;  // Of all keys. It takes in the intervals that are forgotten.

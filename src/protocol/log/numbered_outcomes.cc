@@ -1,7 +1,6 @@
 #include "protocol/log/numbered_outcomes.h"
 
 #include <algorithm>
-#include <memory>
 #include <tuple>
 #include <utility>
 
@@ -9,15 +8,20 @@
 
 namespace weir::log {
 
+// Most numbers are near the end, which is also the likeliest part to be in the cache.
 std::pair<size_t, size_t> NumberedOutcomes::PlaceOf(uint64_t number) const {
+  const auto place_in = [&](size_t index) {
+    const Piece& piece = pieces_[index];
+    const size_t first = index == 0 ? dropped_count_ : 0;
+    size_t place = piece.size();
+    while (place > first && piece[place - 1].number >= number) --place;
+    return std::pair(index, place);
+  };
   const auto is_below = [number](const Piece& piece) { return piece.back().number < number; };
-  const size_t index =
-      std::partition_point(pieces_.begin(), pieces_.end() - 1, is_below) - pieces_.begin();
-  const Piece& piece = pieces_[index];
-  const auto first = piece.begin() + static_cast<ptrdiff_t>(index == 0 ? dropped_count_ : 0);
-  Prefetch(std::to_address(first), static_cast<size_t>(piece.end() - first) * sizeof(Entry));
-  return {index,
-          std::ranges::lower_bound(first, piece.end(), number, {}, &Entry::number) - piece.begin()};
+  const auto in_last = place_in(pieces_.size() - 1);
+  if (pieces_.size() == 1 || in_last.second > 0) return in_last;
+  return place_in(std::partition_point(pieces_.begin(), pieces_.end() - 1, is_below) -
+                  pieces_.begin());
 }
 
 std::optional<std::string_view> NumberedOutcomes::Find(uint64_t number) const {

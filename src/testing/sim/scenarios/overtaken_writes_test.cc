@@ -180,11 +180,11 @@ TEST_F(OvertakenWrites, ItsOwnUseHidesNoEarlierOne) {
 TEST_F(OvertakenWrites, AScanThatIsForgottenStillCounts) {
   const auto use = [](Stage& stage) {
     Reading(wire::Scan{{"k", "l"}, 1})(stage);
-    for (int count = 0; count < 40; ++count)
+    for (int count = 0; count < 160; ++count)
       Reading(wire::Scan{.interval = {"a", "b"}, .limit = 1, .party = {kOwn}})(stage);
   };
   EXPECT_EQ(AfterUse(use, {Put("k")}), Code::kBusy);
-  EXPECT_EQ(AfterUse([](Stage& stage) { ScanOtherKeys(stage, 16); }, {Put("k")}), Code::kOk);
+  EXPECT_EQ(AfterUse([](Stage& stage) { ScanOtherKeys(stage, 64); }, {Put("k")}), Code::kOk);
 }
 
 TEST_F(OvertakenWrites, ARefusedWriteOvertakesNoOther) {
