@@ -38,7 +38,8 @@ struct Answer {
     is_plain ? writer(2 * index) : writer(2 * index + 1, code, body);
   }
   bool GetFrom(Reader& reader) {
-    *this = {};
+    code = rpc::Code::kOk;
+    body = {};
     if (!reader(index)) return false;
     const bool is_plain = index % 2 == 0;
     index /= 2;

@@ -165,6 +165,18 @@ Lines Samples() {
   wire::EncodeOutcome(samples["plain outcome"], {.applied = true});
   wire::EncodeOutcome(samples["full outcome"], {false, true, "old", 1, -2, "new", 5, 300, 4});
   wire::EncodeFailure(samples["failure"], wire::Failure::kCheck, 2);
+  wire::ItemWriter<wire::WriteBatch::Item> writes;
+  writes.Add({300, 2, 1, "first", 4, 500, 6, true, true, true});
+  writes.Add({299, 1, 0, "second", 4, 500});
+  samples["batch of writes"].Append(writes.bytes());
+  wire::ItemWriter<wire::GetBatch::Item> gets;
+  gets.Add({"first", 1, {2, 300}, true, true});
+  gets.Add({"second", 1});
+  samples["batch of gets"].Append(gets.bytes());
+  wire::ItemWriter<wire::LookupBatch::Item> lookups;
+  lookups.Add({"key", 300, true, true});
+  samples["batch of lookups"].Append(lookups.bytes());
+  Encode(samples["answers"], wire::Answer{100}, wire::Answer{1, rpc::Code::kBusy, "why"});
   samples["refusal"].Append(wire::kRefusedOutcomes);
   wire::EncodeRow(samples["rows"], {"a", "1"});
   wire::EncodeRow(samples["rows"], {"b", "2", 300});
