@@ -57,7 +57,7 @@ So a request depends on the wake-up of its own lane only, as with one lane. At t
   Pacing took four lanes from 4.2 to 3.1 CPU-s per million and memory nodes from 6.8 to 5.8, side by side. The median write rose from 5.6 to 8.1 ms.
   Two of those three pairs had far more late writes with pacing. The machine's load was 77, and three runs by themselves had none, with worst writes of 32 to 42 ms against 21 in one without.
 - **A memory node answers all lanes with one packet.** It sent 1.5 for each that it got. Its connections made their own calls to the disk, and a lane's small batch did not wait for the disk's news.
-  Mending either alone left 1.3 to 1.5. With both, a crew of four makes 23,400 packets a second where one lane makes 22,300.
+  Mending either alone left 1.3 to 1.7. With both, a crew of four makes 23,400 packets a second where one lane makes 22,300.
 
 A lone write took 0.7 ms through a crew of two, as through one lane. With the network thread it took 1.0.
 
