@@ -35,10 +35,10 @@ Duration Crew::AgreeOnSpacing(size_t seat, Duration wanted) {
 Instant Crew::Deadline(size_t seat) const {
   const EpollLoop& lane = *seats_[seat].lane;
   Instant deadline = held_since_;
-  if (deadline != Instant::max()) deadline += lane.period_length_ / 2;
+  if (deadline != Instant::max()) deadline += lane.step_length_ / 2;
   for (const Seat& one : seats_) {
     deadline = std::min(deadline, one.deadline.load());
-    if (one.holds_output) deadline = std::min(deadline, lane.period_end());
+    if (one.holds_output) deadline = std::min(deadline, lane.step_end());
   }
   return deadline;
 }
@@ -49,7 +49,7 @@ void Crew::HoldSends(Instant now) {
 }
 
 void Crew::ReleaseSends() {
-  if (held_since_.exchange(Instant::max()) != Instant::max()) ++release_count_;
+  if (held_since_.exchange(Instant::max()) != Instant::max()) released_phase_ = periods_.phase();
 }
 
 void Crew::BeginTurn(size_t seat) {
@@ -82,22 +82,22 @@ void Crew::AwaitReaders() const {
 }
 
 bool Crew::IsAwaited(const Seat& seat) const {
-  return seat.served_period.load() != periods_.start() &&
+  return seat.served_step.load() != periods_.start() &&
          (seat.in_turn || !seat.lane->inbox_.empty());
 }
 
 bool Crew::HasOutput(const Seat& seat) const {
   return !holds_sends() && (!seat.network_loop->inbox_.empty() ||
-                            (seat.holds_output && seat.release_count != release_count_));
+                            (seat.holds_output && seat.phase.load() != released_phase_.load()));
 }
 
 void Crew::EndTurn(size_t seat) {
   EpollLoop& lane = *seats_[seat].lane;
-  seats_[seat].served_period = lane.period_start_;
+  seats_[seat].served_step = lane.step_start_;
   seats_[seat].in_turn = false;
   if (const Instant since = held_since_; since != Instant::max()) {
     const auto is_awaited = [this](const Seat& one) { return IsAwaited(one); };
-    if (Now() - since < lane.period_length_ / 2 && std::ranges::any_of(seats_, is_awaited)) return;
+    if (Now() - since < lane.step_length_ / 2 && std::ranges::any_of(seats_, is_awaited)) return;
     ReleaseSends();
   }
   for (size_t step = 0; step < seats_.size(); ++step) {
@@ -116,9 +116,8 @@ void Crew::Turn(Seat& seat, EpollLoop& lane, Polls polls) {
       seat.being_read = true;
       seat.polled_at = Now();
     }
-    if (const uint64_t count = release_count_; seat.release_count.exchange(count) != count) {
-      loop.RenewSends();
-    }
+    const Phase phase = released_phase_;
+    if (seat.phase.exchange(phase) != phase) loop.RenewSends(phase);
     seat.deadline = loop.TurnFor(lane, std::exchange(polls, Polls::kNo) == Polls::kYes);
     seat.being_read = false;
     socket_call_count_ += std::exchange(loop.socket_call_count_, 0);
@@ -132,6 +131,7 @@ void Crew::Turn(Seat& seat, EpollLoop& lane, Polls polls) {
 void Crew::Leave(size_t seat) {
   if (++left_count_ < seats_.size()) return;
   ReleaseSends();
+  released_phase_ = Phase{periods_.phase().number + 2};
   for (Seat& one : seats_) {
     Turn(one, *seats_[seat].lane, Polls::kNo);
     one.network_loop->connections().StopServing();

@@ -15,7 +15,7 @@ class EpollLoop;
 // Lanes that share their connections, and so make no more packets than one lane would.
 //
 // Those connections live on network loops, which have no threads. Whichever lane is awake turns
-// them, one lane at a time. All lanes begin a period together: they read the network loops side by
+// them, one lane at a time. All lanes begin a step together: they read the network loops side by
 // side, then each handles its own input, and the last to finish sends for all. So no thread wakes
 // another on a request's way, and a lane that is slow or stuck holds up the rest for one poll.
 //
@@ -39,7 +39,7 @@ class Crew {
   Duration AgreeOnSpacing(size_t seat, Duration wanted);
   // When it must poll even without input. The least instant means that input is left over.
   Instant Deadline(size_t seat) const;
-  // It has begun a period, whose sends wait for all lanes that have work.
+  // It has begun a step, whose sends wait for all lanes that have work.
   void HoldSends(Instant now);
   void BeginTurn(size_t seat);
   // Brings all lanes their input. `rung` says that this seat's network loop has events.
@@ -58,7 +58,7 @@ class Crew {
     alignas(64) EpollLoop* lane = nullptr;
     std::atomic<Duration> wanted_spacing = Duration();
     std::atomic<bool> in_turn = false;
-    std::atomic<Instant> served_period = Instant();  // The start of its last whole turn's period.
+    std::atomic<Instant> served_step = Instant();  // The start of its last whole turn's step.
 
     // Written by whichever lane has taken the network loop.
     alignas(64) std::unique_ptr<EpollLoop> network_loop;
@@ -67,7 +67,7 @@ class Crew {
     std::atomic<Instant> polled_at = Instant();
     std::atomic<Instant> deadline = Instant();
     std::atomic<bool> holds_output = false;
-    std::atomic<uint64_t> release_count = 0;  // Those that it has followed.
+    std::atomic<Phase> phase = Phase();
   };
 
   bool holds_sends() const { return held_since_.load() != Instant::max(); }
@@ -81,7 +81,7 @@ class Crew {
   std::vector<Seat> seats_;
   Periods periods_;
   std::atomic<Instant> held_since_ = Instant::max();
-  std::atomic<uint64_t> release_count_ = 0;
+  std::atomic<Phase> released_phase_ = Phase();
   std::atomic<uint64_t> socket_call_count_ = 0;
   std::atomic<bool> has_many_peers_ = false;
   std::atomic<size_t> left_count_ = 0;

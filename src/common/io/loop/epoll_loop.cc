@@ -156,7 +156,7 @@ void EpollLoop::Run() {
   Turn(0ns);
   Instant turn_end = Now();
   for (Duration busy_time{}; !stopping_;) {
-    WaitAndTurn(Instant::max(), AwaitPoll());
+    WaitAndTurn(Instant::max(), AwaitStep());
     const Instant last_end = std::exchange(turn_end, Now());
     busy_time += turn_end - turn_start_;
     const StallWatch::Usage last_usage = std::exchange(usage, stall_watch_->usage());
@@ -171,8 +171,8 @@ void EpollLoop::Run() {
     paced_spacing_ = spacing / (spacing_halved() ? 2 : 1);
     if (crew_ && has_many_peers()) paced_spacing_ = crew_->AgreeOnSpacing(seat_, paced_spacing_);
   }
-  period_length_ = 0ns;
-  RenewSends();
+  step_length_ = 0ns;
+  RenewSends({phase_.number + 2});
   FlushAll();
   connections_->StopServing();
   if (crew_) crew_->Leave(seat_);
@@ -188,60 +188,56 @@ Periods& EpollLoop::periods() {
   return crew_ && has_many_peers() ? crew_->periods() : own_periods_;
 }
 
-Duration EpollLoop::PeriodLength() {
+Duration EpollLoop::StepLength() {
   if (!running()) return 0ns;
-  const Duration debt = periods().debt();
+  const Duration owed = periods().length();
   // Short turns must not cost a loop that is behind more sends than long ones would.
   const Duration least = std::max(paced_spacing_, has_backlog() ? pacer_.spacing_max() / 2 : 0ns);
-  const Duration length = urgent() ? debt / 2 : std::max(least, debt);
+  const Duration length = urgent() ? owed / 2 : periods().is_half() ? owed : std::max(least, owed);
   return length > kSpacingMin ? length : 0ns;
 }
 
-bool EpollLoop::AwaitPoll() {
-  period_length_ = PeriodLength();
-  const int64_t poll_count =
-      1 + (period_length_ - 1ns) / std::max(pacer_.spacing_max(), kSpacingMin);
-  set_spacing(std::max(paced_spacing_, periods().debt()) / poll_count);
-  if (period_length_ == 0ns) return true;
-  const int64_t polled_count = 1 + (poll_start_ - period_start_) * poll_count / period_length_;
-  const Instant due =
-      period_start_ + period_length_ * std::min(polled_count, poll_count) / poll_count;
-  if (Now() >= due) return true;
+bool EpollLoop::AwaitStep() {
+  step_length_ = StepLength();
+  set_spacing(std::max(periods().is_half() ? 0ns : paced_spacing_, periods().length()));
+  if (step_length_ == 0ns || Now() >= step_end()) return true;
   if (has_backlog() || (hurried() && (!urgent() || next_deadline() <= Now()))) return false;
   // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
-  std::this_thread::sleep_until(due);
-  stall_watch_->OnPaused(due, Now());
+  std::this_thread::sleep_until(step_end());
+  stall_watch_->OnPaused(step_end(), Now());
   return true;
 }
 
 void EpollLoop::FollowPeriods() {
   Periods& periods = this->periods();
   const Instant start = periods.start();
-  if (start != period_start_) period_length_ = PeriodLength();
-  const Duration overtime = now() - start - period_length_;
-  if (overtime >= 0ns) {
-    const Duration owed = has_many_peers() ? periods.send_count() * kTimePerSend : 0ns;
-    const Duration debt = std::clamp(owed - overtime, 0ns, pacer_.spacing_max() * 5 / 2);
-    if (periods.End(start, now(), debt) && &periods != &own_periods_) crew_->HoldSends(now());
-  }
-  if (const Instant latest = periods.start(); latest != period_start_ || overtime >= 0ns) {
-    period_start_ = latest;
-    period_length_ = PeriodLength();
-    RenewSends();
-    totals_.Add(LoopTotals::kPeriods);
-  }
-  poll_start_ = std::max(now(), period_start_);
-}
-
-void EpollLoop::RenewSends() {
-  ++period_;
-  for (const uint64_t id : held_) {
-    if (Watcher** watcher = watchers_.Find(id)) {
-      (*watcher)->held_ = false;
-      (*watcher)->MarkDirty();
+  if (start != step_start_) step_length_ = StepLength();
+  if (const Duration overtime = now() - start - step_length_; overtime >= 0ns) {
+    const Periods::Limits limits{.time_per_send = has_many_peers() ? kTimePerSend : 0ns,
+                                 .whole_max = pacer_.spacing_max(),
+                                 .period_max = pacer_.spacing_max() * 5 / 2};
+    if (periods.EndStep(start, now(), overtime, limits) && &periods != &own_periods_) {
+      crew_->HoldSends(now());
     }
   }
-  held_.clear();
+  step_start_ = periods.start();
+  const Phase phase = periods.phase();
+  if (phase == phase_) return;
+  step_length_ = StepLength();
+  if (phase.renewal_count(true) != phase_.renewal_count(true)) totals_.Add(LoopTotals::kPeriods);
+  RenewSends(phase);
+}
+
+void EpollLoop::RenewSends(Phase phase) {
+  phase_ = phase;
+  std::erase_if(held_, [this](uint64_t id) {
+    Watcher** watcher = watchers_.Find(id);
+    if (watcher == nullptr) return true;
+    if (!(*watcher)->has_send()) return false;
+    (*watcher)->held_ = false;
+    (*watcher)->MarkDirty();
+    return true;
+  });
 }
 
 void EpollLoop::Stop() {
@@ -249,7 +245,7 @@ void EpollLoop::Stop() {
 }
 
 void EpollLoop::WaitAndTurn(Instant deadline, bool polls) {
-  if (!held_.empty()) deadline = std::min(deadline, period_end());
+  if (!held_.empty()) deadline = std::min(deadline, step_end());
   if (crew_) deadline = std::min(deadline, std::max(crew_->Deadline(seat_), now()));
   const bool reads = polls || has_backlog();
   const Instant due = has_backlog() ? now() : std::min(deadline, next_deadline());
@@ -269,7 +265,7 @@ void EpollLoop::WaitAndTurn(Instant deadline, bool polls) {
 
 Instant EpollLoop::TurnFor(EpollLoop& lane, bool polls) {
   turner_ = &lane;
-  period_length_ = lane.period_length_;
+  step_length_ = lane.step_length_;
   const auto ready = polls ? Wait(Instant()) : std::span<epoll_event>();
   RefreshClock();
   Work(ready);

@@ -29,9 +29,9 @@ class Watcher;
 // Under Run(), a turn visits every ready socket, and shares its time among them. It takes answers
 // first, and sends the replies that they lead to before it reads requests.
 //
-// A busy loop keeps a cadence: it spaces its polls, and sends on a socket once in a period. Timers
-// and left-over input add turns, but no packets. With few peers each poll begins a period. With
-// many, a period grows with the sends of the one before, and may have several polls.
+// A busy loop keeps a cadence: it polls at the start of each step of a period, and sends on a
+// socket once in the period. Timers and left-over input add turns, but no packets. With many peers,
+// the period also grows with its sends: see Periods.
 //
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
@@ -116,14 +116,14 @@ class EpollLoop final : public EventLoop {
   Instant TurnFor(EpollLoop& lane, bool polls);
 
   Periods& periods();
-  Duration PeriodLength();
-  Instant period_end() const { return period_start_ + period_length_; }
-  // Sleeps until the next poll is due, unless there is work. Returns whether it is.
-  bool AwaitPoll();
-  // Begins the next period if this one is over, or joins the one that another lane has begun.
+  Duration StepLength();
+  Instant step_end() const { return step_start_ + step_length_; }
+  // Sleeps through the rest of the step, unless there is work. Returns whether it is over.
+  bool AwaitStep();
+  // Begins the next step if this one is over, or joins the one that another lane has begun.
   void FollowPeriods();
-  // Gives each socket its next send.
-  void RenewSends();
+  // Gives sockets their next send, as far as that phase has.
+  void RenewSends(Phase phase);
   bool has_own_backlog() const {
     return (fell_short_ && running()) || !revisits_.empty() || behind();
   }
@@ -166,14 +166,13 @@ class EpollLoop final : public EventLoop {
   std::array<epoll_event, kCrowdEventCountMax> crowd_events_{};
   std::span<epoll_event> crowd_ready_;  // Those of them that have yet to be served.
   bool fell_short_ = false;
-  uint64_t period_ = 1;
+  Phase phase_;
   Instant turn_start_;
   Periods own_periods_;
   Duration paced_spacing_{};
-  Instant poll_start_;
-  Instant period_start_;
-  Duration period_length_{};  // 0 if sends keep to no cadence.
-  Duration send_time_{};      // Of recent turns.
+  Instant step_start_;
+  Duration step_length_{};  // 0 if sends keep to no cadence.
+  Duration send_time_{};    // Of recent turns.
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;
@@ -232,8 +231,9 @@ class Watcher {
 
   // Uses up this period's send. If that is gone, Flush() runs again in the next period.
   bool TakeSend() {
-    const bool is_first = std::exchange(send_period_, loop_.period_) != loop_.period_;
-    if (is_first || loop_.period_length_ == 0ns) return true;
+    const bool is_first = has_send();
+    used_renewal_ = renewal_count();
+    if (is_first || loop_.step_length_ == 0ns) return true;
     if (loop_.urgent() && !loop_.has_many_peers()) return true;
     if (!std::exchange(held_, true)) loop_.held_.push_back(id_);
     return false;
@@ -247,6 +247,8 @@ class Watcher {
  private:
   friend class EpollLoop;
 
+  uint64_t renewal_count() const { return loop_.phase_.renewal_count(rank_ == Rank::kOther); }
+  bool has_send() const { return used_renewal_ != renewal_count(); }
   int epoll() const { return (in_crowd_ ? loop_.crowd_epoll_ : loop_.epoll_).get(); }
 
   EpollLoop& loop_;
@@ -256,7 +258,7 @@ class Watcher {
   FileDescriptor socket_;
   std::optional<uint32_t> watched_;
   uint32_t events_ = 0;  // For its next visit.
-  uint64_t send_period_ = 0;
+  uint64_t used_renewal_ = 0;
   bool dirty_ = false;
   bool held_ = false;
   bool listed_ = false;  // For a visit.

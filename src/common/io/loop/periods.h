@@ -7,27 +7,44 @@
 
 namespace weir::io {
 
-// The present period of one loop, or of all lanes of a crew. Any thread may use it. A race may lose
-// a few sends of the count, or show a period with the last one's length.
+// Which sockets have had their send renewed, and how often.
+struct Phase {
+  // Calls are renewed by each step to an even number, and replies by each to an odd one.
+  uint64_t renewal_count(bool of_replies) const { return (number + (of_replies ? 1 : 0)) / 2; }
+  bool operator==(const Phase&) const = default;
+
+  uint64_t number = 3;
+};
+
+// The periods of one loop, or of all lanes of a crew. A period lasts long enough to make up for the
+// sends of the one before. A long one has two steps: calls leave with the first, and replies with
+// the second. That halves the bursts, which would wait for each other on their way out.
+//
+// Any thread may use it. A race may lose a few sends of the count, or show a step with the last
+// one's length.
 class Periods {
  public:
+  // Of the present step.
   Instant start() const { return start_; }
-  // How long it must last to make up for the sends of the one before.
-  Duration debt() const { return debt_; }
-  int64_t send_count() const { return send_count_.load(std::memory_order_relaxed); }
+  Duration length() const { return length_; }
+  Phase phase() const { return {phase_}; }
+  bool is_half() const { return is_half_; }
 
   void CountSend() { send_count_.fetch_add(1, std::memory_order_relaxed); }
-  // False if another lane has ended that period already.
-  bool End(Instant its_start, Instant now, Duration next_debt) {
-    if (!start_.compare_exchange_strong(its_start, now)) return false;
-    debt_ = next_debt;
-    send_count_.store(0, std::memory_order_relaxed);
-    return true;
-  }
+
+  struct Limits {
+    Duration time_per_send{};
+    Duration whole_max{};  // A longer period has two steps.
+    Duration period_max{};
+  };
+  // The step has lasted `overtime` longer than it had to. False if another lane has ended it.
+  bool EndStep(Instant its_start, Instant now, Duration overtime, const Limits& limits);
 
  private:
   std::atomic<Instant> start_ = Instant();
-  std::atomic<Duration> debt_ = Duration();
+  std::atomic<Duration> length_ = Duration();
+  std::atomic<uint64_t> phase_ = Phase().number;
+  std::atomic<bool> is_half_ = false;
   std::atomic<int64_t> send_count_ = 0;
 };
 
