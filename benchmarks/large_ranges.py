@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Measures how long writes wait while ranges of the full default size are changed and repaired.
 
-One checked `weir bench` runs throughout. The keys are loaded into the smallest cluster, which splits
-no range for its load. Once it has grown, that holds for four ranges, or under 800 SETs a second.
+One checked `weir bench` runs throughout. The keys are loaded into the smallest cluster, which
+splits no range for its load. Once it has grown, that holds only for four ranges or more, or under
+800 SETs a second.
 """
 
 import argparse

@@ -88,7 +88,7 @@ Leaving the whole heap on huge pages had saved call threads 12% to 15%, but neve
 | Thread | A closed loop at 440,000 writes/s | 150,000 writes/s | Where it goes |
 | --- | --- | --- | --- |
 | Calls | 2,890 | 4,010 | At the higher rate: lookups 1,150, linking 450, parsing and the retry table 480, the kernel 330 |
-| Flushes | 1,740 | 1,830 | The source 500, writing blocks 550, the kernel's files 650 |
+| Flushes | 1,740 | 1,830, with some first touches of the pool | The source 500, writing blocks 550, the kernel's files 650 |
 | Verbs | 1,100 | 2,130 | Copies and checksums 240. The rest is for each batch. |
 | Journal, with its files | 780 | 1,350 | Copies and checksums 200, files in memory 300. The rest is for each commit. |
 | Merges | 570 | 480 | Passing newer runs to learn what is dead |

@@ -74,7 +74,7 @@ In a cluster those chains, and the insert's own, were over half of a call thread
 and one of 64 prefetches in a tight loop about 10.
 
 An insert now only notes its tag, and a sheet's 128 entries go into the table together. Lookups wait for the end of the turn, or for
-32 of them, of whatever ranges. A `LookupPrefetch` then walks each one's chain, a link in each round, and only prefetches. The lookup itself
+32 of them, of whatever ranges. A `LookupPrefetch` ([since replaced](bursts-of-prefetches.md)) then walks each one's chain, a link in each round, and only prefetches. The lookup itself
 follows unchanged, with all its checks. That does the arithmetic twice, but needs no lock across rounds and cannot give a wrong answer.
 
 | `LookupInBatches`, ns, four runs | Alone | 4 at a time | 32 |

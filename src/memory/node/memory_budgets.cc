@@ -98,7 +98,7 @@ absl::StatusOr<MemoryBudgets> PlanMemoryBudgets(const MemoryOptions& options) {
        .journal_size = journal,
        .disk_limit = disk,
        .verb_latency = options.verb_latency,
-       .job_count_max = std::max<size_t>(2, options.node.lanes),
+       .job_count_max = lanes + 1,
        .recycling_rate = options.recycling_rate.value_or(replica::Options().recycling_rate),
        .scrub_period = options.scrub_period,
        .read_memory_size = std::min((memory - fixed) / lanes, kReadMemory),
