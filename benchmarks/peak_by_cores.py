@@ -14,7 +14,7 @@ from harness import background_bench, cluster_words, local_cluster, make_parser,
 
 from waiting import wait_until
 
-NODE_COUNT = 7
+WIDTH = 7
 
 
 def pin(pid: int, cores: list[int]) -> None:
@@ -30,7 +30,7 @@ def main() -> None:
     parser.add_argument("--window", type=int, default=4096, help="of each")
     parser.add_argument("--warm-up", default="5s")
     parser.add_argument("--seconds", type=float, default=5)
-    parser.set_defaults(compute=NODE_COUNT, memory=NODE_COUNT, memory_lanes=1, pool_size="2GiB")
+    parser.set_defaults(compute=WIDTH, memory=WIDTH, memory_lanes=1, pool_size="2GiB")
     flags = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[max(flags.cores):])
@@ -38,7 +38,7 @@ def main() -> None:
     for count in flags.cores:
         flags.compute_lanes = count
         with local_cluster(flags.dir, *cluster_words(flags), logs=flags.logs) as cluster:
-            for index in range(1, NODE_COUNT):
+            for index in range(1, WIDTH):
                 cluster.run("node", "drain", f"compute-{index}")
             split_ledger(cluster, 12)
             wait_until(lambda: {part["owner"] for part in cluster.status()["ranges"]}

@@ -5,12 +5,12 @@ import signal
 
 from waiting import wait_until
 
-NODE_COUNT = 7
+WIDTH = 7
 
 
 def test_lanes_that_share_connections_answer_rightly_and_stop_cleanly(new_cluster):
     cluster = new_cluster
-    cluster.up(compute=NODE_COUNT, memory=NODE_COUNT, compute_lanes=2, memory_lanes=1)
+    cluster.up(compute=WIDTH, memory=WIDTH, compute_lanes=2, memory_lanes=1)
     cuts = [f"ledger/{{trip:{digit:x}" for digit in range(1, 16)]
     cluster.run("split", cuts[0], *(f"--and={cut}" for cut in cuts[1:]))
     wait_until(lambda: {part["lane"] for part in cluster.status()["ranges"]} == {0, 1}, 180)
