@@ -2,10 +2,12 @@
 
 import contextlib
 import itertools
+import threading
 import time
 
 import pytest
 
+from background import in_background
 from cluster import LONG_LEASE
 from conftest import managed_cluster
 from network import CLIENTS, Network
@@ -148,3 +150,28 @@ def test_the_later_ranges_of_a_delrange(new_cluster):
         new_cluster.patient().set(keys[-1], "completed")
         reply_to(client)
     assert new_cluster.patient().get(keys[-1]) == b"completed"
+
+
+@pytest.mark.parametrize("busy_key", ["key39/beyond", "key38/within"])
+def test_a_delrange_of_more_ranges_than_fit_a_lease_ends_beside_a_reader(new_cluster, busy_key):
+    """A reader of its own keys may stop it until its port has come to know the ranges."""
+    keys, stop = [b"key%02d" % number for number in range(40)], threading.Event()
+    new_cluster.up(compute=1, compute_lanes=1, verb_latency="60ms",
+                   compute_args="--lease-timeout=2s")
+    reader = new_cluster.patient()
+    with connect(new_cluster) as client:
+        write(client, keys[-1], b"old")
+        new_cluster.run("split", keys[1].decode(), *(f"--and={key.decode()}" for key in keys[2:]))
+
+        def read():
+            while not stop.is_set():
+                reader.get(busy_key)
+
+        def delete():
+            reply = ask(client, b"DELRANGE", b"key", b"key39/")
+            assert "within" in busy_key or not reply.startswith("-UNKNOWN")
+            return reply == "+OK"
+
+        with in_background([read], stop):
+            wait_until(delete)
+    assert reader.get(keys[-1]) is None

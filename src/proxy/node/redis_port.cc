@@ -71,7 +71,7 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.origin = lane.origin.get();
   options.patient_parties = &lane.router->patient_parties();
   options.store_for_large_reads = lane.large_reads_router.get();
-  options.routes = &lane.router->locator().routes();
+  options.locator = &lane.router->locator();
   options.cursors = &cursors_;
   options.clients = common_.clients;
   options.slow_log = common_.slow_log;

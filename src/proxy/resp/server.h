@@ -13,10 +13,6 @@
 #include "proxy/resp/commands/slow_log.h"
 #include "weir/store.h"
 
-namespace weir {
-class RouteMap;
-}
-
 namespace weir::resp {
 
 // As many as the limit on open files allows, with a quarter left for the node's own use.
@@ -58,8 +54,8 @@ struct Options {
   // Another way to the same data, with connections of its own, for reads that are likely to be
   // large. Writes and small reads then do not queue behind them. It must end when the store does.
   client::Submitter* store_for_large_reads = nullptr;
-  // The ranges that the store knows of. A DELRANGE goes to all of those at once.
-  const RouteMap* routes = nullptr;
+  // The store's. A DELRANGE goes at once to all ranges that it knows of.
+  client::Locator* locator = nullptr;
   CursorExchange* cursors = nullptr;
   // These two are shared by all of the process's servers.
   std::shared_ptr<Clients> clients = std::make_shared<Clients>();

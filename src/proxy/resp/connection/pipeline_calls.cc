@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "client/feed/feed_cursor.h"
+#include "client/routing/locator.h"
 #include "common/base/check.h"
 #include "common/io/security/users.h"
 #include "protocol/topology/cursor_table.h"
-#include "protocol/topology/route_map.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/permissions.h"
 #include "proxy/resp/commands/feed_reply.h"
@@ -25,6 +25,22 @@ constexpr size_t kPromptStepCountMax = 1000;
 constexpr uint64_t kFeedWaitMs = 1000;
 
 constexpr std::string_view kUnguarded = "BUSY a WATCH before this transaction was refused";
+
+// A write teaches no route if the lane that gets it owns its key.
+void AskForRoute(client::Locator& locator, std::string_view key) {
+  locator.Want(locator.PathOf(key), key);
+  locator.Search();
+}
+
+std::vector<Bounds> CutAtRanges(const client::Locator* locator, const Bounds& keys) {
+  std::vector<Bounds> pieces = {keys};
+  if (locator == nullptr) return pieces;
+  locator->routes().Visit(keys, [&](const std::string& edge, const Route& /*route*/) {
+    if (edge > pieces.back().start)
+      pieces.push_back({edge, std::exchange(pieces.back().end, edge)});
+  });
+  return pieces;
+}
 
 bool WantsLessThanValues(const Plan& plan) {
   return plan.is_exec && std::ranges::any_of(plan.steps, [](const Operation& step) {
@@ -83,13 +99,13 @@ void Pipeline::OnErased(Request& request, const Bounds& keys, Status status,
     status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
   if (!status.ok() && !erase.failure) erase.failure = std::string(status.message);
   if (status.ok() && !rest.empty()) {
-    std::vector<Bounds> pieces = {{std::string(rest), keys.end}};
-    const auto cut_at = [&](const std::string& edge, const Route& /*route*/) {
-      if (edge > pieces.back().start)
-        pieces.push_back({edge, std::exchange(pieces.back().end, edge)});
-    };
-    if (options_.routes != nullptr) options_.routes->Visit(Bounds(pieces.front()), cut_at);
-    for (const Bounds& piece : pieces) SendErase(request, piece);
+    const Bounds left{std::string(rest), keys.end};
+    if (options_.locator != nullptr) {
+      // Others may well use the rest of the last range, so it must be found while there is time.
+      const bool seeks_end = !left.end.empty() && left.end == erase.bounds.end;
+      AskForRoute(*options_.locator, seeks_end ? left.end : left.start);
+    }
+    for (const Bounds& piece : CutAtRanges(options_.locator, left)) SendErase(request, piece);
   }
   if (--erase.erasing_count > 0) return;
   const std::optional<std::string> failure = std::move(erase.failure);
