@@ -156,12 +156,13 @@ def test_the_later_ranges_of_a_delrange(new_cluster):
 def test_a_delrange_of_more_ranges_than_fit_a_lease_ends_beside_a_reader(new_cluster, busy_key):
     """A reader of its own keys may stop it until its port has come to know the ranges."""
     keys, stop = [b"key%02d" % number for number in range(40)], threading.Event()
-    new_cluster.up(compute=1, compute_lanes=1, verb_latency="60ms",
+    new_cluster.up(compute=2, compute_lanes=1, verb_latency="60ms",
                    compute_args="--lease-timeout=2s")
-    reader = new_cluster.patient()
+    reader = new_cluster.patient(1)
+    reader.set(keys[-1], "old")
+    new_cluster.run("split", keys[1].decode(), *(f"--and={key.decode()}" for key in keys[2:]))
     with connect(new_cluster) as client:
-        write(client, keys[-1], b"old")
-        new_cluster.run("split", keys[1].decode(), *(f"--and={key.decode()}" for key in keys[2:]))
+        write(client, keys[0], b"old")
 
         def read():
             while not stop.is_set():

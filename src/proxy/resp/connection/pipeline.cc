@@ -413,6 +413,8 @@ void Pipeline::TryToSendEarly(Number number, Number ahead) {
       !window_.at(LeaderOf(ahead)).is_lookup()) {
     return;
   }
+  // It may be ahead for its hash alone.
+  if (window_.LeastKeyOf(window_.at(ahead)) != window_.LeastKeyOf(read)) return;
   read.sent_early = true;
   Send(number);
 }

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "common/base/hash.h"
 #include "proxy/resp/test_rig.h"
 
 namespace weir::resp {
@@ -86,6 +87,26 @@ TEST(Pipeline, OneWhoseAnswerComesFirstTakesTheLaterOfTheTwo) {
     EXPECT_EQ(rig.Settle(), 1);
     EXPECT_EQ(rig.peer.received, Bulk(is_read_first ? "new" : "old") + Bulk("new"));
   }
+}
+
+TEST(Pipeline, KeysWithTheSameHashKeepTheirOwnValues) {
+  Rig rig;
+  rig.Run("GET k");
+  // The connection's first party is its seed.
+  std::map<uint32_t, std::string> by_hash;
+  std::string first;
+  std::string second;
+  for (int number = 0; first == second; ++number) {
+    second = std::to_string(number);
+    first = by_hash.try_emplace(Hash(second, rig.store.party), second).first->second;
+  }
+  rig.store.data = {{first, "first"}, {second, "second"}};
+  for (const std::string& key : {first, second}) rig.Send("GET " + key + "\n");
+  EXPECT_EQ(rig.store.pending_count(), 1);
+  rig.store.AnswerLast();
+  EXPECT_EQ(rig.Ask(""), Bulk("first") + Bulk("second"));
+  EXPECT_EQ(rig.Ask(fmt::format("SET {0} new\nGET {1}\nGET {0}\n", first, second)),
+            "+OK\r\n" + Bulk("second") + Bulk("new"));
 }
 
 TEST(Pipeline, ReadsTheStoreBehindAFailedSetUnlessALaterOneHasGone) {

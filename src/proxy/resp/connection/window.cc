@@ -89,6 +89,7 @@ void Window::KeepReply(Number number, Buffer& reply) {
 
 void Window::CopyReply(Number from, Number to) {
   const Slot& source = at(from);
+  WEIR_CHECK(LeastKeyOf(source) == LeastKeyOf(at(to)));
   if (source.reply == Slot::Reply::kSmall) {
     return WriteSmallReply(at(to), source.reply_size,
                            [&](Buffer& out) { out.Append(SmallReplyOf(source)); });

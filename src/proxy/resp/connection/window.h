@@ -74,6 +74,7 @@ class Window {
   }
   // Leaves the buffer empty.
   void KeepReply(Number number, Buffer& reply);
+  // Between two commands of one key.
   void CopyReply(Number from, Number to);
   std::string_view SmallReplyOf(const Slot& slot) const {
     return bytes_.At(slot.reply_at, slot.reply_size);
