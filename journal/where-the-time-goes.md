@@ -88,3 +88,32 @@ Lanes are no longer the limit, and etcd is off the path. Now the machines mostly
 ## With the new planner and calmer standbys: edd4af77
 
 The questions: do fewer ranges and fewer take-overs close the gap to the model, also beside frozen nodes? Is one lane now better than two? Can a pool of shallow pipelines come near the C++ client?
+
+Each column is one run, in this order: the default, the model, a pool, one lane, the model, deep pipelines, frozen nodes, the model. No answer was wrong.
+
+| | The limit | C++ client | `--lanes 1` | A compute and a memory node frozen half-way | Redis protocol, deep pipelines |
+| --- | --- | --- | --- | --- | --- |
+| Loading: the load machines were done after, s | 11 | 19.9 / 20.5 / 20.5 | 14.5 / 14.6 / 14.6 | 29.1 / 29.3 / 29.3 | 22.9 / 23.9 / 23.9 |
+| Writes carried, a second | 1.80M | All | All | All | 1.79M |
+| A write: median; slowest 1%, ms | 13; 61, 92 and 85 | 18.6; 61 | 17.0; 102 | 19.4; 58 | 55; 319 |
+| A lookup: median; slowest 1%, ms | 13; 70, 116 and 119 | 16.3; 58 | 15.1; 98 | 17.3; 53 | 55; 285 |
+| The worst write, ms | 251, 295 and 318 | 218 | 384 | 207 | 664 |
+| Writes missed | 1.8%, 4.8% and 2.1% | **1.6%** | 2.8% | **1.6%** | **57%** |
+| Writes refused | | None | None | None | 0.5% |
+| Mean wait inside the owner: a write; a lookup, ms | | 9.6; 7.2 | 9.8; 7.3 | 9.7; 7.4 | 12.0; 7.5 |
+| Nodes' CPU for a write with its lookup, µs | 4.3 | 19 | 17 | 20 | 25 |
+| Compute node: the first lane computes or sends | 0.15 / 0.21 / 0.22 | 0.30 / 0.40 / 0.41 | 0.44 / 0.50 / 0.51 | 0.33 / 0.44 / 0.47 | 0.43 / 0.52 / 0.53 |
+| Its packets out, thousands a second | 12.8 | 13.4 | 12.6 | 13.4 | 15.9 |
+| The tunnel's cores | 1.3 | 1.4 | 1.4 | 1.4 | 1.4 |
+| Memory node: Weir's cores | 0.21 / 0.24 / 0.27 | 0.54 / 0.64 / 0.75 | 0.53 / 0.64 / 0.71 | 0.56 / 0.69 / 0.80 | 0.64 / 0.75 / 0.84 |
+| Its disk is busy | 0.23 | 0.23 | 0.22 | 0.23 | 0.22 |
+| Ranges | | 132 | 111 | 174 | 118 |
+| Ranges that failed over, a second | | 0.5 | 1.7 | 0.3 | 1.7 |
+
+Through the C++ client Weir now misses no more than the model, and its median is within one and a half times the model's. The model does not route around a slow machine or ask a second replica, which is why Weir can beat its tail.
+
+- **The last ones were on slower machines.** In each run, one or two compute machines had nearly all the writes that took over 50 ms inside an owner. Their hosts took away 0.6 to 3.9 cores, and the tunnel lagged. The model's late writes gather on one or two owners in the same way.
+  So on these machines nothing can keep every write under 50 ms, and that part of the job needs hosts that do not stall to be shown.
+- **One lane or two** is not decided by these runs. One has the lower median and a third less CPU on compute nodes. Its run had a machine that lost 3.9 cores.
+- **Through proxies the machines wait for each other.** Owners answer in 12 ms, but a connection's replies leave in order, so each waits for the slowest of some hundreds. A write that has waited for 90 ms beside another connection's use of its key is refused, which is nearly all of the 0.5%.
+- **The pool measured its own limit.** 3,000 connections with 24 commands each, through proxies of four lanes, carried 0.6M writes a second. A batch of 12 took 37 ms, so the full rate needs about 170,000 commands in flight, and that pool had 72,000.
