@@ -49,7 +49,7 @@ All lanes sleep until the same instant. They take the network loops one by one, 
 So a request depends on the wake-up of its own lane only, as with one lane. At the peak the sockets' work falls to the lanes that have time.
 
 - **A period's length is set when it begins,** by the sends of the one before. It used to grow with its own sends, but a lane that finishes early could not know those.
-- **A long period has several polls,** at most 2 ms apart. Less input then stands between the last poll and the sends.
+- **A period of over 2 ms has two polls.** Less input then stands between the last poll and the sends. At first all sends left together, and a period had up to three polls; now [calls and replies take turns](messages-and-periods.md#two-bursts).
 - **A lane begins on what it has read,** and only then waits for what others are still reading: at most 0.3 ms, without sleeping. Waiting first took a tenth of four lanes' CPU.
   Their cost was 6.0 to 8.1 CPU-s per million in five runs before, and 5.9 to 7.2 in five after.
 - **A slow lane holds the others' sends until their next poll.** With light traffic each network loop wakes one lane. If that one is stuck, the next turn of any other stands in: within 5 ms while it is in use.
@@ -65,7 +65,7 @@ A lone write took 0.7 ms through a crew of two, as through one lane. With the ne
 
 ## On 20 + 40 machines
 
-Each row is one run of 24 s at 1.8 million writes/s. The two sets of machines differ, and the second also has batches and the witness in the pool. So the rows of one set compare lanes, but the sets do not compare designs.
+Each row is one run of 24 s at 1.8 million writes/s. The sets of machines differ. The second also has batches and the witness in the pool, and the third calmer standbys and fewer ranges. So the rows of one set compare lanes, but the sets do not compare designs.
 
 | Set | Lanes | Each lane's busy share | Refused | Late or refused | Median, ms | Thousand packets/s from a node | Ranges |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -73,9 +73,14 @@ Each row is one run of 24 s at 1.8 million writes/s. The two sets of machines di
 | | 2 and a network thread | 45%; 38% | None | 23% on the median load machine | 39 | 15.4 | 172 |
 | Second: it missed 1.3% | A crew of 2 | 41% | None | 6.0% | 25 | 17.3 | 240 |
 | | A crew of 4 | 28% | None | 11.8% | 27 | 19.9 | 384 |
+| Third: it missed 1.8%, 4.8% and 2.1% | A crew of 2 | 30% | None | 1.6% | 18.6 | 13.4 | 132 |
+| | 1 | 44% | None | 2.8% | 17.0 | 12.6 | 111 |
 
 **The lanes are no longer the limit there, and four are worse than two.** The crew keeps to its sends, but the planner makes ranges for every lane, and more ranges reach more memory nodes.
 So the default is one lane for four CPUs, and two on four.
+
+**With batches, one lane carries that load too.** It costs a compute node 2.6 CPU-s per million where two cost 3.7, and its median is 1.6 ms shorter. It had more late writes, but so had the wire model just after it.
+Two stay the default for their room: one lane was half busy on the fullest machine, so twice the load would fill it.
 
 ## The peak
 

@@ -57,6 +57,21 @@ The wire model writes to six memory nodes. So **the number of replica sets on a 
 | Fewer bare acknowledgments | On paper. Linux sends one when a read empties a socket that has had two small packets since its last send. That was 22% of the packets to clients, whose tick is shorter than the period. Peeking, and dropping the bytes after the send, would avoid it. A period of 3 ms does too. |
 | Another congestion control than BBR | Not tried again. In 438 looks at a loaded node's sockets, two had bytes that the kernel was holding back. |
 
+## Two bursts
+
+A period's 45 sends left in one burst, of about 750 KB. If the tunnel is busy for over half the time, it needs over 2 ms to pass that on, and a write waits behind the burst twice. That is an estimate; the tunnel was not measured.
+
+So a period of over 2 ms now has two steps. Calls and verbs leave with the first, and replies with the second. The packets stay as many. It is also simpler, as every poll begins a step.
+
+| On [the rig](lanes-in-phase.md#the-rig), at 90,000 writes/s | One burst | Two |
+| --- | --- | --- |
+| A crew of two: median write, ms | 10.2, 11.4 | 10.2, 9.8 |
+| Its CPU-s per million | 5.4, 5.1 | 4.5, 4.4 |
+| One lane: median write, ms | 9.8 | 9.8 |
+| Its CPU-s per million | 3.3 | 3.6 |
+
+The rig has no tunnel, so it shows only that this does no harm. **None of the runs at full size above had it.**
+
 ## Copies
 
 Copies were 7.6% of a saturated lane, and 11% of a crew's. The largest two were a record's way into its batch of verbs, and from there into the stream. Batches are now cut at 48 KiB instead of 256, so that the first buffer stays in the cache.

@@ -1,6 +1,7 @@
 #include "common/io/loop/crew.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -99,6 +100,9 @@ class Crews : public testing::Test {
             }};
   }
 
+  // Before any thread can log a stall, since TSan does not see how the library guards its first
+  // use.
+  const spdlog::logger* const logger_ = spdlog::default_logger_raw();
   Process caller_{"caller"};
   Process node_{"node"};
   LoopThread door_{"door"};
