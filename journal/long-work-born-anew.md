@@ -44,9 +44,9 @@ The reserve is kept only by a load whose input has had to wait, and it is given 
 ## Long commands
 
 A `DELRANGE` went through its ranges one after another, at 1 to 15 ms each. Without new births its later ranges would be late, and any reader of the interval would stop it at the same place in every try.
-So it now goes to the first range alone, which keeps `BUSY` true, and then to all others that the port knows of at once. It asks for the last range at once, since others may well use the rest of that, and each try teaches it the others. That gives up the order of the ranges, which a reader could see.
+So it now goes to the first range alone, which keeps `BUSY` true, and then to all others that the port knows of at once. It asks for the last range at once, since others may well use the rest of that, and each try teaches it the others. Through a new proxy, 60 ranges took 660 ms at first and 14 ms from then on. Without the question for the last range, a reader beyond the interval made that first try `UNKNOWN`. That gives up the order of the ranges, which a reader could see.
 
-A write of very many keys has no reply to count. If it takes over 90 ms on a range that others use, it gets `BUSY`, and its owner reserves its keys for the client's next try. Before, the port made that try itself.
+A write of very many keys has no reply to count. If it takes over 90 ms on a range that others use, it gets `BUSY`, and its owner reserves its keys for the client's next try. Before, the port made that try itself. With 131,000 keys beside a busy writer, both first tries were refused and both second ones succeeded.
 
 ## The model
 

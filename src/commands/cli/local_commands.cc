@@ -92,6 +92,11 @@ void AddUp(CLI::App& parent) {
   command.add_flag_callback(
       "--tls", [given] { (*given)["tls"] = "true"; },
       "Use TLS, a secret and a password, all made in the folder");
+  flags
+      .Number("resp-lanes",
+              "Further event loops for Redis clients in each compute process (default: as many, "
+              "from 12 cores on)")
+      ->check(CLI::Range(0U, control::kLaneCountMax));
   for (const std::string role : {"compute", "memory", "proxy"}) {
     flags
         .Number(role + "-lanes",

@@ -99,6 +99,7 @@ std::vector<std::string> WeirArguments(const Layout& layout, const Node& node) {
   } else if (node.role == Role::kCompute) {
     pass_setting("ack");
     pass("resp", layout.RespAddress(node));
+    pass_setting("resp-lanes");
     pass_setting("range-size");
     pass_setting("turn-spacing");
   } else {

@@ -22,6 +22,14 @@ TEST(Settings, DefaultsFitTheMachineAndYieldToFlags) {
   EXPECT_LE(*ParseSize(settings.at("pool-size")) * 8, kSmall.memory_size / 2);
 }
 
+TEST(Settings, RedisClientsGetLanesOfTheirOwnOnALargeMachineUnlessLanesAreGiven) {
+  constexpr Machine kLarge{.core_count = 32, .memory_size = 64 * kGiB};
+  EXPECT_EQ(NumberIn(WithDefaults({}, kLarge), "resp-lanes"), 3);
+  EXPECT_FALSE(WithDefaults({}, kSmall).contains("resp-lanes"));
+  EXPECT_FALSE(WithDefaults({{"compute-lanes", "2"}}, kLarge).contains("resp-lanes"));
+  EXPECT_FALSE(WithDefaults({{"compute-args", "--resp-lanes=1"}}, kLarge).contains("resp-lanes"));
+}
+
 TEST(Layout, TheLargestClusterHasDistinctPortsInItsBlocks) {
   Settings settings{{"base-port", "7000"}};
   for (const Role role : kRoles)

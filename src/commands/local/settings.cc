@@ -1,5 +1,6 @@
 #include "commands/local/settings.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -12,6 +13,13 @@
 #include "control/etcd/records.h"
 
 namespace weir::local {
+
+namespace {
+
+// Separate lanes carry more Redis commands for less CPU: see journal/redis-window.md.
+constexpr uint64_t kCoresForRespLanes = 12;
+
+}  // namespace
 
 Settings WithDefaults(Settings settings, const Machine& machine) {
   // emplace() keeps what was given.
@@ -27,6 +35,12 @@ Settings WithDefaults(Settings settings, const Machine& machine) {
   // load needs make batches smaller, and so cost CPU.
   const uint64_t lane_count =
       std::clamp<uint64_t>((machine.core_count / node_count + 1) / 2, 1, control::kLaneCountMax);
+  const auto args = settings.find("compute-args");
+  const bool has_lanes =
+      settings.contains("compute-lanes") ||
+      (args != settings.end() && absl::StrContains(args->second, "--resp-lanes"));
+  if (!has_lanes && machine.core_count >= kCoresForRespLanes)
+    settings.emplace("resp-lanes", std::to_string(lane_count));
   settings.emplace("compute-lanes", std::to_string(lane_count));
   settings.emplace("memory-lanes", std::to_string(lane_count));
   if (settings.contains("proxies")) settings.emplace("proxy-lanes", std::to_string(lane_count));
