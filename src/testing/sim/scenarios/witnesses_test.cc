@@ -225,6 +225,7 @@ TEST_F(Witnessed, ButANoteUnmasksVotersOnOldDisks) {
     scene_.memory(index).Start();
     ASSERT_TRUE(scene_.Votes(index, 1));
   }
+  SetEtcdAway(false);
   EXPECT_FALSE(scene_.Take(scene_.first));
 }
 
