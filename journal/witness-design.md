@@ -59,6 +59,7 @@ The range's state lists its witnesses. Each is **serving**, since some position,
 | Event | What happens |
 | --- | --- |
 | A witness is dead, silent for 2 s, or drained | Three records, each after the last has committed: **add** the new one, **retire** the old one, and **strike** it from the list. All three commit like any write, and writes flow between them. Neither etcd nor the planner takes part. |
+| A member and every witness are away | None is retired. The first version did that, and then needed etcd even after a witness was back, since none counts for the record that adds it. |
 | A zone takes a copy and a witness | The other witness commits the writes, and the records that replace the first. |
 | A split | The split commits under the parent's notes before the child serves. The child inherits the list, and all who serve count at once. Notes go by range id, so the child starts with none, and nothing is copied. It then moves on to the two that its own id picks. |
 | A join | The seal commits under the upper range's witnesses, and the join under the lower range's, whose list stays. The upper range's notes go by rule 5. |
@@ -84,7 +85,7 @@ Notes live only in the journal, as entries of 25 bytes that share the commit of 
 
 ## When a note is sent
 
-A commit waits 3 ms for the third copy, and then asks both witnesses. Later commits do not wait until the third copy has that record, so a member that is away is waited for once.
+A commit waits for the third copy for one usual round trip, kept between 3 and 10 ms, and then asks both witnesses. Later commits do not wait until the third copy has that record, so a member that is away is waited for once.
 Nor do they wait while over a quarter of the last eight or so commits have done without it. etcd is asked only if no witness counts, or all have failed or been silent for 50 ms.
 
 | Tried for a slow member | Result |
@@ -92,6 +93,41 @@ Nor do they wait while over a quarter of the last eight or so commits have done 
 | No wait for 250 ms after any commit without it, as in 0.4 | On a jittery network that would never end, and each record would cost two more calls. |
 | No wait while it lacks something that has committed | A member that answers every 6 ms catches up each time, and is waited for anew. |
 | A wait of 10 ms before marks, which took a healthy cluster's from 172 a second to 9 | With the row above, the simulator's slow writes beside such a member took 12 ms instead of 4. Only clusters of three still ask etcd, and it can bear those. |
+
+The wait was first 3 ms. On 20 + 40 machines, where a verb's round trip took 11 ms, that sent 45,000 notes a second: two for each of half of all records. A note that takes a round trip cannot beat a copy that is less late than that.
+Behind a rough modelled network with round trips of 7 ms, waits of 3, 6 and 10 ms gave 2,200 to 2,900, 1,200 and 400 notes a second. The tail did not tell them apart: 1.2 to 4.2%, 2.4 to 2.5% and 0.7% of writes were late, and 1.1 to 2.9% with plain two-of-three.
+
+## What it gained
+
+On 20 + 40 machines, with the wait of 3 ms and no fault, memory nodes were asked for 34 marks a second in all, and etcd was off the path. 1.4% of writes spent over 50 ms in their owner, take-overs included, and 1.5% of single appends took that long.
+So the wait for a third party no longer adds to that tail. Late writes fell from 19% to 6% between two runs, but much else changed between them, so that is not the witness's gain alone. No run there had a fault.
+
+These runs had 4 + 8 nodes in three zones on one crowded machine, modelled round trips of 4 ms, and 20,000 writes/s through the C++ client. Each cell is one run of 4 s: median and p99 in ms, and late writes. No write was refused, and etcd took only its regular 2 to 6 writes a second.
+
+| Memory nodes | Witnesses, after 3 ms | Plain two-of-three | Notes sent beside the copies |
+| --- | --- | --- | --- |
+| All well | 18, 27, 0% | 14, 20, 0% | 18, 25, 0% |
+| One at 25 ms | 19, 33, 0% | 15, 22, 0% | 15, 24, 0% |
+| One freezes | 21, 81, **3.3%**; with today's wait 16, 29, 0% | 15, 25, 0% | |
+| One is killed | 18, 37, 0.01% | | |
+| One is restarted | 15, 25, 0% | | |
+| A zone freezes | 21, 34, 0.03% | 14, 22, 0% | |
+
+In the run with 3.3%, lookups were as late as writes and a standby took a range over, so the machine was probably the cause.
+
+Through the compute nodes' Redis ports, with today's wait and on cores that were 96% busy, 0.5% of writes were late with all well, 3.1% beside a slow node, 1.1% beside a killed one and 1.2% with a zone frozen.
+A frozen node gave 8.3%, with 0.4% refused, in a run with four take-overs a second. Those runs have no two-of-three beside them, and should be repeated on an idle machine. A rolling restart was not timed.
+
+**The note's round trip does show, in p99 and not in late writes.** While a member is slow or away, its ranges' writes take two round trips, which adds about 10 ms to p99 here.
+The last column bounds what a witness that takes the log's tail could gain. That trial sent each note as its record was appended, which is not safe to keep, as a range may then close needlessly. It won the 10 ms back, for 15,000 to 17,000 notes a second instead of 500 to 3,600.
+The real thing would send every record's bytes to a fourth and fifth node, over the links that limit real clusters. So it was not built.
+
+## Clusters of three
+
+They have no witness. A mark that writes wait for is now one swap by value instead of four calls. In the prototype that took a mark from 40 ms to 22, and it has not been timed again.
+
+Marks still reach the compute nodes' watch, although keeping them out saved three quarters of etcd's CPU in a trial with 40 markers and 20 watchers. That load is gone with the witnesses.
+And the watch needs them: a compute node that has seen a mark unmasks disks that went back together with etcd, and the mirror finds lost changes by gaps in the revisions.
 
 ## The counterexamples
 

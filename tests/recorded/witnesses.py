@@ -8,7 +8,7 @@ from waiting import wait_until
 
 
 class Witnesses(Faults):
-    FLAGS = {"memory": 5, "compute_args": "--fixed-replicas"}
+    FLAGS = {"memory": 5, "compute_args": "--fixed-replicas --replace-after=1h"}
     COUNTERS = Faults.COUNTERS | {"weir_witness_notes_total", "weir_owner_witness_changes_total"}
 
     def _faults(self, ack: str) -> list[Fault]:

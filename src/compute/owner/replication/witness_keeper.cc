@@ -17,6 +17,18 @@ constexpr uint64_t kPhaseCount = 8;
 
 Counter changes("weir_owner_witness_changes_total", "Records that changed a range's witnesses");
 
+// Unless it does, no witness is retired. The range would need etcd even after that one is back, as
+// none counts for the record that adds it.
+bool CommitsWithOnly(const std::vector<std::string>& witnesses, Lane& lane, const Replicator& log) {
+  const auto answers = [&](const std::string& node) {
+    return lane.PeerNamed(node).notes().answers();
+  };
+  const auto follows = [](const Follower& follower) {
+    return !follower.member() || (follower.caught_up() && !follower.silent());
+  };
+  return std::ranges::any_of(witnesses, answers) || std::ranges::all_of(log.followers(), follows);
+}
+
 }  // namespace
 
 WitnessKeeper::WitnessKeeper(Lane& lane, Replicator& log)
@@ -65,7 +77,7 @@ log::Witnesses WitnessKeeper::NextStep(const log::Witnesses& named) {
   }
   if (next != named) return next;
   for (const std::string& node : named.serving) {
-    if (Has(wanted, node)) continue;
+    if (Has(wanted, node) || !CommitsWithOnly(wanted, lane_, log_)) continue;
     next.retired.push_back(node);
     std::erase(next.serving, node);
   }

@@ -256,11 +256,19 @@ TEST_F(Witnessed, ADrainingOneIsReplacedAndComesBack) {
 }
 
 TEST_F(OneWitness, ARetiredOneCountsNoMore) {
-  scene_.memory(2).Kill();
+  scene_.Freeze(2, 0s, 1min);
   Directory().SetDraining({"memory-3"});
   scene_.Pass(2s);
   ASSERT_EQ(Named().retired, Names{"memory-3"});
   EXPECT_FALSE(CommitsSoon("new"));
+}
+
+TEST_F(OneWitness, TheLastOneStaysWhileAMemberIsAwayAndCountsOnceItIsBack) {
+  scene_.memory(2).Kill();
+  scene_.memory(3).Kill();
+  scene_.Pass(10s);
+  scene_.memory(3).Start();
+  EXPECT_TRUE(CommitsSoon("new"));
 }
 
 TEST_F(OneWitness, ANewOneDoesNotNoteTheRecordThatAddsIt) {
