@@ -14,8 +14,8 @@ A small store is not affected: its journal, a tenth of its data, has it flush lo
 
 8 GiB was not taken. By the figures above it could save 5% to 7% more, but it needs memtables of 512 MiB, twice the room for a merge, and twice the time to repair one range.
 
-A flush used to cut its output at 64 MiB, like a merge. A lookup passes a run of one file with one cache miss, and a run of several with about four, one after another. So a flush now writes up to 256 MiB as one file, and a large file's block index has a fourth level.
-Merges keep the smaller files, since those are what they can move without reading.
+Sorted files are cut at the memtable's size, or at a million keys, so they grow too, and a flush still writes about one. A large file's block index has a fourth level.
+A merge still moves any file of 8 MiB without reading it, as before.
 
 Two flushes of 256 MiB could barely follow 1.8 million writes a second while the pool is still being touched for the first time (an estimate). So a node runs one more flush, and one more merge, than it has lanes.
 

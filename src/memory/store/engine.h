@@ -46,7 +46,7 @@ class Import {
 class Engine {
  public:
   struct Options {
-    // Merges cut their output into files of about this size, and flushes at four times that.
+    // Merges cut their output into files of about this size.
     size_t file_size = 64 * kMiB;
     // Flushes wait at this many. A tree whose reads pay much for each run keeps far fewer.
     size_t run_count_max = 192;

@@ -106,8 +106,6 @@ TEST_F(EngineTest, ASharedFileGoesWithItsLastCheckpoint) {
 
 TEST_F(EngineTest, DroppedJobsAndImportsLeaveNothing) {
   const auto tree = SaveOne(rig_);
-  WriteRound(rig_, *tree, 0);
-  Flush(*tree);  // So that the import has two pieces.
   const size_t count = rig_.CountSortedFiles();
   for (size_t round = 1; round < 5; ++round) WriteRound(rig_, *tree, round);
   tree->Retain({});

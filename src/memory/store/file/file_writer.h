@@ -21,8 +21,8 @@ class FileWriter {
   FileStats& stats() { return stats_; }
   uint64_t size() const { return stored_->size() + chunk_used_; }
   // The keys' hashes stay in memory until the end, so their number is bounded too.
-  bool IsFull(uint64_t size_wanted) const {
-    return size() >= size_wanted || hashes_.size() >= kHashCountMax;
+  bool full() const {
+    return size() >= folder_.options.file_size || hashes_.size() >= kHashCountMax;
   }
   uint64_t disk_bytes() const { return stored_ ? stored_->size() : ref_.size(); }
 

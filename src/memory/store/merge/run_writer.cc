@@ -10,7 +10,7 @@ namespace weir::store {
 absl::Status RunWriter::Add(const Record& record) {
   if (!in_key_ || record.key != key_.view()) {
     WEIR_TRY(EndKey());
-    if (file_ && file_->IsFull(FileSize())) WEIR_TRY(EndFile());
+    if (file_ && file_->full()) WEIR_TRY(EndFile());
     in_key_ = true;
     key_.Set(record.key);
     hash_.reset();
@@ -57,7 +57,7 @@ absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
   if (!file_) {
     file_.emplace(folder_, setting_.seed, setting_.demand);
     file_->Expect(std::min<uint64_t>(expected_bytes_ - std::min(expected_bytes_, finished_bytes_),
-                                     FileSize()));
+                                     folder_.options.file_size));
   }
   const bool new_key = !std::exchange(written_, true);
   const uint64_t before = file_->stats().record_bytes;
@@ -82,11 +82,6 @@ absl::Status RunWriter::EndFile() {
   file_.reset();
   files_.push_back(*std::move(file));
   return absl::OkStatus();
-}
-
-// Most runs come from flushes, and a lookup passes a run of one file far more cheaply.
-uint64_t RunWriter::FileSize() const {
-  return folder_.options.file_size * (setting_.is_flush ? 4 : 1);
 }
 
 uint64_t RunWriter::KeyHash() {

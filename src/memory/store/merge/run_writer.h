@@ -20,7 +20,6 @@ class RunWriter {
     uint64_t seed = 0;
     FileCache::Demand demand = FileCache::Demand::kSpare;
     TimelinePtr timeline = Timeline::Empty();
-    bool is_flush = false;
   };
 
   RunWriter(Folder& folder, Setting setting) : folder_(folder), setting_(std::move(setting)) {}
@@ -50,7 +49,6 @@ class RunWriter {
   absl::Status EndKey();
   absl::Status Write(const Record& record, bool bare_tombstone = false);
   absl::Status EndFile();
-  uint64_t FileSize() const;
   uint64_t KeyHash();
   bool OlderMayHold();
 

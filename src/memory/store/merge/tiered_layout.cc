@@ -24,8 +24,10 @@ constexpr double kGarbageRatioMin = 0.6;
 constexpr double kGarbageRatioMax = 1.0;
 // A shared file's part outside the bounds is probably alive in a neighbour, so it counts for less.
 constexpr double kOutsideWeight = 0.5;
-// A file is moved only if it has at least this share of the full size.
+// A file is moved only if it has at least this share of the full size, or this many bytes: one
+// of tiny records ends early, by their number.
 constexpr double kMovedSizeMin = 1.0 / 8;
+constexpr double kMovedBytesEnough = 8 * kMiB;
 // Everything is merged once scans have passed this many dead keys for each record in the files.
 constexpr double kScannedDeadShare = 0.25;
 
@@ -241,8 +243,9 @@ class TieredLayout final : public Layout {
 
   bool WorthMoving(const GarbageEstimator::FileTally& file, const Merge& merge) const {
     const double garbage = file.dead + (merge.end_run == tallies_.size() ? file.buried : 0);
+    const double size_min = kMovedSizeMin * static_cast<double>(folder_.options.file_size);
     return file.outside == 0 && garbage <= merge.moved_garbage_max * file.inside &&
-           file.inside >= kMovedSizeMin * static_cast<double>(folder_.options.file_size);
+           file.inside >= std::min(size_min, kMovedBytesEnough);
   }
 
   std::unique_ptr<RunJob> NewJob(const View& view, size_t first_older, Change change,
@@ -252,8 +255,7 @@ class TieredLayout final : public Layout {
                                {runs.begin() + first_older, runs.end()},
                                seed_,
                                view.demand,
-                               std::move(timeline),
-                               change.is_flush()};
+                               std::move(timeline)};
     return std::make_unique<RunJob>(folder_, std::move(setting), std::move(change));
   }
 
