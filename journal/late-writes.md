@@ -27,6 +27,8 @@ The harm is always the same: the old write meets a later request at one key. The
 
 ## What the owner remembers
 
+This is the first form. Slots have since learnt to [tell keys apart](one-record-of-a-key.md#uses), and a range keeps 64 intervals.
+
 | Use | Kept as | When that is too rough |
 | --- | --- | --- |
 | A key | One of the lane's 65,536 slots, with its last two senders | Keys that share a slot count as one. |

@@ -19,9 +19,9 @@ inline void PrefetchStart(const void* start) {
     PrefetchForWrite(static_cast<const char*>(start), kWriteAheadSize + kCacheLineSize);
 }
 inline void PrefetchAhead(const void* end) {
+  const uintptr_t ahead = reinterpret_cast<uintptr_t>(end) + kWriteAheadSize;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie past any object.
-  PrefetchForWrite(
-      reinterpret_cast<const char*>(reinterpret_cast<uintptr_t>(end) + kWriteAheadSize), 1);
+  PrefetchForWrite(reinterpret_cast<const char*>(ahead), 1);
 }
 
 // For bytes that are read from their start, in hops.

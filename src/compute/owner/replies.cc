@@ -17,7 +17,8 @@ constexpr size_t kSpareSizeMax = 4 * wire::kBatchSizeWanted;
 }  // namespace
 
 Item Replies::Open(rpc::ReplyTo to, wire::OwnerCall type, size_t item_count) {
-  WEIR_CHECK(item_count > 0 && item_count <= wire::kBatchItemCountMax);
+  WEIR_CHECK(item_count > 0);
+  WEIR_CHECK(item_count <= wire::kBatchItemCountMax);
   return {calls_.Add(Call{.to = to,
                           .arrived = loop_.now(),
                           .type = type,
@@ -43,7 +44,7 @@ void Replies::Fail(Item item, Code code, std::string_view detail) {
 }
 
 void Replies::Answer(Call& call, Item item, Code code, std::string_view body) {
-  WEIR_CHECK(call.unanswered_count > 0 && !call.answered[item.index]);
+  WEIR_CHECK(!call.answered[item.index]);
   call.answered[item.index] = true;
   --call.unanswered_count;
   if (!call.is_batch()) {

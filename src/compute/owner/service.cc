@@ -8,6 +8,7 @@
 
 #include "common/base/counter.h"
 #include "common/io/security/refused_file.h"
+#include "compute/owner/arrivals.h"
 #include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
 #include "compute/owner/missed_copies.h"
@@ -50,18 +51,6 @@ struct Target {
 struct ItemRequester : Item {
   Instant noted = Instant::min();  // As in Requester.
 };
-
-// An item of a batch that has just been read, with the hash of its first key.
-template <class Batch>
-struct Arrival {
-  typename Batch::Item item;
-  uint64_t hash = 0;
-};
-
-std::string_view KeyOf(const wire::WriteBatch::Item& write) {
-  return wire::FirstKeyOf(write.operations);
-}
-std::string_view KeyOf(const wire::GetBatch::Item& get) { return get.key; }
 
 size_t CountWrites(wire::OwnerCall type, std::string_view fields) {
   size_t count = type == wire::Write::kType ? 1 : 0;
@@ -143,7 +132,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   // Null if no range that is served here has it.
-  ServedRange* FindServed(Target target) {
+  ServedRange* FindServed(const Target& target) {
     if (!target.below) {
       ServedRange* nearest = NearestUpTo(target.key);
       if (nearest == nullptr) return nullptr;
@@ -197,7 +186,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   // Null if the request was parked, refused or redirected instead. Items have begun together.
   template <class To, class Request>
-  ServedRange* Locate(To to, const Request& request, Target target) {
+  ServedRange* Locate(To to, const Request& request, const Target& target) {
     if constexpr (!std::same_as<To, ItemRequester>) BeginLocating(1);
     ServedRange* range = FindServed(target);
     if (range == nullptr) range = LocateUnserved(to, request, target);
@@ -207,7 +196,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   template <class To, class Request>
-  ServedRange* LocateUnserved(To to, const Request& request, Target target) {
+  ServedRange* LocateUnserved(To to, const Request& request, const Target& target) {
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds()) || claim.holds_back()) continue;
@@ -283,19 +272,17 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lane_.lease_holder.Doubt(route);
   }
 
-  // Reads all of a batch's items, and takes their cache misses side by side. Returns the first,
-  // unless the batch is malformed.
-  template <class Batch>
-  std::optional<Item> Open(Requester to, const Batch& batch, std::vector<Arrival<Batch>>& items) {
-    items.clear();
-    if (!wire::ReadItems<typename Batch::Item>(
-            batch.items, [&](const auto& item) { items.push_back({item, Hash(KeyOf(item))}); })) {
-      lane_.server.Fail(to, Code::kInvalid, "the batch is malformed");
-      return std::nullopt;
-    }
-    for (const Arrival<Batch>& arrival : items) lane_.key_slots.Prefetch(arrival.hash);
-    BeginLocating(items.size());
-    return lane_.replies.Open(to, Batch::kType, items.size());
+  // Hands `take` each of the batch's items, with what it asks and the hash of its first key.
+  template <class Batch, class Take>
+  void Open(Requester to, const Batch& batch, Arrivals<Batch>& arrivals, Take take) {
+    if (!arrivals.Read(batch))
+      return lane_.server.Fail(to, Code::kInvalid, "the batch is malformed");
+    BeginLocating(arrivals.size());
+    Item item = lane_.replies.Open(to, Batch::kType, arrivals.size());
+    arrivals.ForEach(lane_.key_slots, [&](const auto& asked, uint64_t hash) {
+      take(item, asked, hash);
+      ++item.index;
+    });
   }
 
   // A guard judges each item as the single call that it stands for.
@@ -310,27 +297,20 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   void Handle(Requester to, const WithShortLists<wire::WriteBatch>& call) {
-    const wire::WriteBatch& batch = call.request;
-    std::optional<Item> item = Open(to, batch, arrived_writes_);
-    if (!item) return;
     rpc::Guard* const guard = lane_.server.GuardOf(to);
-    wire::Write request = batch.Common();
-    for (const auto& [write, hash] : arrived_writes_) {
+    wire::Write request = call.request.Common();
+    Open(to, call.request, arrived_writes_, [&](Item item, const auto& write, uint64_t hash) {
       write.CopyTo(request);
-      if (!RefuseIfDenied(*item, guard, request)) Take({*item}, request, hash);
-      ++item->index;
-    }
+      if (!RefuseIfDenied(item, guard, request)) Take({item}, request, hash);
+    });
   }
 
   void Handle(Requester to, const wire::GetBatch& batch) {
-    std::optional<Item> item = Open(to, batch, arrived_gets_);
-    if (!item) return;
     rpc::Guard* const guard = lane_.server.GuardOf(to);
-    for (const auto& [get, hash] : arrived_gets_) {
+    Open(to, batch, arrived_gets_, [&](Item item, const auto& get, uint64_t hash) {
       const wire::Get request{get.key, get.at, get.unchanged, get.presence_only, {get.party}};
-      if (!RefuseIfDenied(*item, guard, request)) Take({*item}, request, hash);
-      ++item->index;
-    }
+      if (!RefuseIfDenied(item, guard, request)) Take({item}, request, hash);
+    });
   }
 
   // A single call is a batch of one, and so is an item that has waited.
@@ -864,8 +844,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::vector<ServedRange*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
-  std::vector<Arrival<wire::WriteBatch>> arrived_writes_;
-  std::vector<Arrival<wire::GetBatch>> arrived_gets_;
+  Arrivals<wire::WriteBatch> arrived_writes_;
+  Arrivals<wire::GetBatch> arrived_gets_;
   Buffer single_call_;
   // See BeginLocating().
   Instant located_at_;

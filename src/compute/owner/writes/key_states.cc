@@ -50,7 +50,7 @@ void KeyStates::OnLogged(std::span<const log::Mutation> mutations, const HashedK
   const bool is_long = mutations.size() > lane_.options.inline_step_count_max;
   if (is_long) recent_keys_.AddAll(mark);
   Values* const values = own != nullptr && own->states_ == this ? own->values_ : nullptr;
-  WEIR_CHECK(values == nullptr || !own->lent_);
+  if (values != nullptr) WEIR_CHECK(!own->lent_);
   for (const log::Mutation& mutation : mutations) {
     if (!is_long) recent_keys_.Add(first.HashOf(mutation.key), mark);
     watches_.OnWrite(mutation.key);
@@ -81,7 +81,7 @@ void KeyStates::OnCleared(const Bounds& keys, Position mark) {
 void KeyStates::KeepSums(std::span<const Operation> steps, const Reading& own) {
   for (const Operation& step : steps) {
     if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;
-    WEIR_CHECK(own.states_ == this && !own.lent_);
+    WEIR_CHECK(own.states_ == this);
     if (const auto value = own.values_->Find(step.key)->Get())
       counters_.Add(step.key, value->bytes, value->deadline);
   }

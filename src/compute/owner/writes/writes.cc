@@ -312,7 +312,7 @@ void Writes::LogRefusal(const Attempt& write) {
 void Writes::CheckMayLand(const Attempt& write, std::string_view key) const {
   WEIR_CHECK(!write.withdrawn);
   WEIR_CHECK(log_.state().sealed == 0);
-  WEIR_CHECK(write.is_in_bounds || log_.range().bounds.Contains(key));
+  if (!write.is_in_bounds) WEIR_CHECK(log_.range().bounds.Contains(key));
   WEIR_CHECK((write.place != nullptr) == write.has_lease_period);
   WEIR_CHECK(uses_.Judge(write.place) != KeyUses::Range::Verdict::kOvertaken);
 }
@@ -434,7 +434,8 @@ void Writes::RefuseBatch(Group& batch, size_t size) {
 }
 
 void Writes::FormBatch(Group& batch) {
-  WEIR_CHECK(batch.decided_count == 0 && batch.reads_started == 0 && batch.reads_pending == 0);
+  WEIR_CHECK(batch.stage == Stage::kAwaitsCommit);
+  WEIR_CHECK(batch.decided_count + batch.reads_started + batch.reads_pending == 0);
   Values& values = batch.values();
   if (batch.long_write() != nullptr) {
     batch.batch_size = 1;

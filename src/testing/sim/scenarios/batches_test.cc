@@ -120,7 +120,11 @@ TEST_F(Batches, ASlowRangeDelaysOnlyItsOwnItems) {
 TEST_F(Batches, AMalformedBatchChangesNothing) {
   const std::string_view two = WritesOf({{Kind::kPut, "a", "1"}, {Kind::kPut, "b", "2"}});
   const std::vector<Operation> too_many(wire::kBatchItemCountMax + 1, {Kind::kPut, "a", "1"});
-  for (const std::string_view items : {two.substr(0, two.size() - 1), WritesOf(too_many), {}}) {
+  const std::string large(200 * kKiB, 'v');
+  for (const std::string_view items : {two.substr(0, two.size() - 1),
+                                       WritesOf(too_many),
+                                       WritesOf({{Kind::kPut, "a", large}}),
+                                       {}}) {
     const Heard& heard = Send(wire::WriteBatch{.client = 7, .items = items});
     EXPECT_EQ(heard.end, Code::kInvalid);
     EXPECT_TRUE(heard.answers.empty());
