@@ -25,7 +25,7 @@ constexpr int kHastyRestFactor = 2;
 constexpr Duration kIdleInventoryPause = 10s;
 constexpr Duration kSweepPause = 2s;  // Between two looks for spent notes, at least.
 // Swamped memory nodes answer late, so a hurried look waits for them only this often.
-constexpr Duration kHurriedInventoryPause = 1s;
+constexpr Duration kHurriedInventoryPause = 2s;
 // Inventories are most of what a look costs, here and on the memory nodes. While looks are quiet,
 // they are this far apart for each range.
 constexpr Duration kInventoryPausePerRange = 400us;

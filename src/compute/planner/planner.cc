@@ -603,12 +603,8 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     const Duration age = look.now - pace.reshaped_at;
     const bool is_new_tail = traffic_.Ascends(view.id()) && age < kNewTailTime &&
                              view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
-    // Copies are placed to suit their owners, so those settle first. But a load that is being cut
-    // up may swamp its memory nodes, which slows every step, so its last pieces do not wait.
-    const double share = traffic_.share(view.id());
-    const bool is_last_piece = look.plan.hurried && !traffic_.idle() && share > 0 &&
-                               !look.division->IsHot(share) && AwaitedSpread(look, view) == nullptr;
-    if (!is_new_tail && !is_last_piece && (look.plan.hurried || look.evens_out)) continue;
+    // Copies are placed to suit their owners, so those settle first.
+    if (!is_new_tail && (look.plan.hurried || look.evens_out)) continue;
     const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
     candidates.push_back(
         {&view, is_new_tail, look.now - pace.owned_since, has_laggard, !traffic_.idle()});
