@@ -9,6 +9,8 @@ would stop with etcd, and it is not needed, because a take-over is always safe a
 
 ## Rules against restlessness
 
+[Shares and samples](shares-and-surges.md) have since replaced the rates, the back-off and the slacks of this section.
+
 Measured with the pretend cluster of `planner_test.cc`: 15 lanes, 500,000 operations a second in 1,000 random bunches a look,
 so that rates are noisy. The variants are changes of one constant.
 

@@ -323,6 +323,21 @@ TEST(Planner, APauseInTheLoadMovesNothing) {
   EXPECT_EQ(trial.take_count, 0);
 }
 
+TEST(Planner, NorDoTheLumpsWithWhichALoadEndsAndReturns) {
+  Trial trial(8, 1);
+  const auto uniform = [&] { return trial.Uniform(); };
+  trial.Form(16).Run(10s);
+  trial.Run(1s, uniform);
+  trial.take_count = 0;
+  for (int i = 0; i < 3; ++i) {
+    trial.Use(Trial::Key(7), 3000);
+    trial.Look(1s);
+    trial.Run(5s);
+  }
+  trial.Run(1s, uniform);
+  EXPECT_EQ(trial.take_count, 0);
+}
+
 TEST(Planner, CutsAPieceOffIfNoWholeRangeWouldEvenOutTheLanes) {
   Trial trial(4, 1);
   trial.Form(7).Run(40s, [&] { return trial.Uniform(); });

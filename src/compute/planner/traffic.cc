@@ -10,6 +10,7 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kMeasurementMin = 25ms;
 constexpr double kPresentSeconds = 1;
+constexpr double kUsualRateSeconds = 4;
 constexpr double kEvidenceMax = 30;
 // With less evidence than this, a share is the plain mean of all measurements.
 constexpr double kYoungEvidence = 2;
@@ -189,7 +190,11 @@ void Traffic::Measure(const ClusterView& cluster_view) {
   active_ = measured_rate > 0;
   const bool tells_shares = missed_share <= 0.5 && measured_rate >= kRateMin * (1 - missed_share);
   share_per_rate_ = tells_shares ? (1 - missed_share) / measured_rate : 0;
-  if (tells_shares) Average(cluster_view, seconds);
+  if (!tells_shares) return;
+  // A load that starts or ends has been there for only a part of the time, and comes in lumps.
+  const double rate = 1 / share_per_rate_;
+  usual_rate_ = std::max(rate, usual_rate_ * std::exp(-seconds / kUsualRateSeconds));
+  Average(cluster_view, seconds * rate / usual_rate_);
 }
 
 void Traffic::Average(const ClusterView& cluster_view, double seconds) {

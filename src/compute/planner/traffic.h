@@ -100,6 +100,7 @@ class Traffic {
   double fair_share_ = 1;  // Of a lane.
   Instant measured_at_;
   double share_per_rate_ = 0;  // In the last measurement.
+  double usual_rate_ = 0;      // The highest of the last seconds that had a load.
   double total_rate_ = 0;
   double total_share_ = 0;
   double evidence_ = 0;
