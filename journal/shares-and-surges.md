@@ -36,7 +36,7 @@ The table is of `planner_benchmark --benchmark_filter=Restless` with one lane a 
 | The old planner | 313 | 6.5 | 2.7 |
 | Each lost range is paid for, and ranges stay longer with a standby as the pace falls | 174 | 7.9 | 9.9 |
 | Losing lanes are counted, and not paid for | 226 | 7.1 | 5.0 |
-| And ranges stay for a second as before (chosen) | RESTLESS |
+| And ranges stay for a second as before (chosen); this row also has the later rule for slow nodes, and counts looks by their operations | 296 | 6.0 | 1.9 |
 
 So holding ranges back does harm when the planner is not the cause: they overload their standbys. The budget is therefore mild, and stops moves only when most lanes lose ranges every second.
 
@@ -47,7 +47,9 @@ In the pretend cluster of 20 + 40 equal hosts, over two minutes of steady load a
 | | Fullest lane | Busiest memory node | Moves a minute | GiB copied |
 | --- | --- | --- | --- | --- |
 | Before | 1.18 | 1.08 | 21 | 4.6 |
-| After | HISTORY |
+| After | 1.08 | 1.08 | 10 | 0.9 |
+
+With hosts that differ twofold in speed and six false alarms a minute, it makes more moves than before, about 27 a minute against 16, as it follows their handicaps more closely.
 
 On 8 + 16 processes on eleven shared cores, one run each, with 1.5 million keys and then 200,000 writes/s:
 

@@ -301,19 +301,16 @@ void Planner::ReturnRanges(Look& look) {
     const std::vector<uint32_t>& ages = lane->reply->stall_ages_ms;
     return ages.empty() || ages.back() * 1ms >= kCalmTime;
   };
-  std::vector<const RangeView*> due;
   for (const RangeView& view : look.cluster_view.ranges) {
-    if (!look.HomeOf(view) || !CanMove(look, view) || !view.served->learner.empty()) continue;
-    const LaneId& home = *view.served->home;
+    if (budget_.left() == 0) return;
+    const std::optional<size_t> lane = look.HomeOf(view);
+    if (!lane || !CanMove(look, view) || !view.served->learner.empty()) continue;
+    const LaneId& home = look.lanes[*lane];
     // If the standby stalls too, the range's own load may be the cause.
     if (is_calm(home) && (is_calm(view.route.owner) || look.IsClosed(view.route.owner)) &&
         IsGreeted(look, home) && look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
-      due.push_back(&view);
+      Give(look, view, home, "whose stall is over");
     }
-  }
-  due.resize(std::min(due.size(), budget_.left()));
-  for (const RangeView* view : due) {
-    Give(look, *view, look.lanes[*look.HomeOf(*view)], "whose stall is over");
   }
 }
 
