@@ -40,6 +40,8 @@ The table is of `planner_benchmark --benchmark_filter=Restless` with one lane a 
 
 So holding ranges back does harm when the planner is not the cause: they overload their standbys. The budget is therefore mild, and stops moves only when most lanes lose ranges every second.
 
+`benchmarks/many_nodes.py` with 30 nodes and 1,500 ranges came to rest 7 s after its last split, on three crowded cores, and then had no fail-over. It used to fail over 170 to 230 times a second on six. That is one run, and the standbys no longer take idle ranges either, so it does not show the budget's part. Only `stalls_test.cc` tries an overload's end.
+
 ## What it gains
 
 In the pretend cluster of 20 + 40 equal hosts, over two minutes of steady load after the first loading (`History`, four seeds). The changes were not measured one by one.
