@@ -29,6 +29,8 @@ constexpr Duration kRouteDelayMax = 3s;
 // Twice the longest time between roll calls. A longer silence may hide a move, even if the lease
 // outlasts it.
 constexpr Duration kSilenceMax = 500ms;
+// An idle node's slow beats bring the next answers before this is over.
+constexpr Duration kRestLength = wire::kSlowBeatPeriod * 6 / 5;
 constexpr Duration kDialSpacing = 20ms;
 // A node that has only stalled answers on its other connections by then, so they are not reset.
 constexpr Duration kRegainDelay = 20ms;
@@ -128,6 +130,7 @@ void LeaseHolder::Touch(const std::string& node) {
   loop_.Post([this, node] {
     const Instant now = loop_.now();
     LinkTo(node).used_until = now + kBusyTime;
+    lease_periods_.RestUntil(Instant::min());
     if (std::exchange(busy_until_, now + kBusyTime) <= now) BeatBriskly();
   });
 }
@@ -444,7 +447,10 @@ void LeaseHolder::OnSignOfLife(const Link& link, Instant asked) {
   const Link* other = latest_link_;
   if (other == nullptr || asked > other->answered_at) latest_link_ = &link;
   if (other == nullptr || other == &link) return;
-  lease_periods_.OnSignOfLife(std::min(asked, other->answered_at), is_stranded_);
+  const Instant at = std::min(asked, other->answered_at);
+  calling_since_ = Instant::max();
+  lease_periods_.OnSignOfLife(at, is_stranded_);
+  if (loop_.now() >= busy_until_) lease_periods_.RestUntil(at + kRestLength);
 }
 
 void LeaseHolder::OnRollAnswer(Link& link, const wire::Renewed& renewed, Instant asked) {
@@ -456,7 +462,7 @@ void LeaseHolder::OnRollAnswer(Link& link, const wire::Renewed& renewed, Instant
     }
   }
   if (sets || asked > link.brief_at) NoteMissedSets(link, renewed);
-  if (asked <= link.brief_at) return;
+  if (asked <= link.brief_at) return roll_call_.OnHeard(link.node);
   std::optional<Contact> contact = roll_call_.OnAnswer(link.node, asked);
   // The routes are followed only while the roll is called.
   if (!contact || asked < calling_since_) return;

@@ -146,8 +146,7 @@ void LeasePeriods::ServeWaiters() {
 void LeasePeriods::AskNow(Urgency urgency) {
   asked_at_ = loop_.now();
   // A witness that is no longer asked may be the only one to span some stretch.
-  const bool lacks_span = gap_since_ || confirmed() < published_at_;
-  ask_(asked_at_, lacks_span ? Urgency::kOverdue : urgency);
+  ask_(asked_at_, LacksSpan() ? Urgency::kOverdue : urgency);
 }
 
 void LeasePeriods::Tick() {
@@ -156,7 +155,10 @@ void LeasePeriods::Tick() {
   const bool overdue = contact_at_.load() < ticked_ ||
                        (!waiters_.empty() && asked_at_ < loop_.now() - kOverdueAfter);
   ticked_ = loop_.now();
-  AskNow(overdue ? Urgency::kOverdue : Urgency::kRoutine);
+  const bool rests = ticked_ < rests_until_ && current() != kNoLeasePeriod && waiters_.empty() &&
+                     !LacksSpan() && !NeedsContacts(ticked_);
+  rests ? OnSignOfLife(ticked_, stranded_from_.load() <= ticked_)
+        : AskNow(overdue ? Urgency::kOverdue : Urgency::kRoutine);
   LogChanges();
 }
 

@@ -108,6 +108,8 @@ class LeasePeriods {
   // Some memory nodes have answered a question from then. That does for a contact while none is
   // needed.
   void OnSignOfLife(Instant asked, bool stranded);
+  // Until then it asks no routine question while no contact is needed, and the last sign holds.
+  void RestUntil(Instant time) { rests_until_ = time; }
   // The next question follows the last within kBriskSpacing.
   void AskBriskly() { timer_.NoLaterThan(ticked_ + kBriskSpacing); }
 
@@ -163,6 +165,7 @@ class LeasePeriods {
     uint64_t pause_count = 0;  // When the expiry was fixed.
   };
 
+  bool LacksSpan() const { return gap_since_ || confirmed() < published_at_; }
   void AskNow(Urgency urgency);
   // Until when enough witnesses rule out a pause since then.
   Instant SpannedFrom(Instant time) const;
@@ -192,6 +195,7 @@ class LeasePeriods {
   LeasePeriod last_lease_period_ = kNoLeasePeriod;
   Instant ticked_;
   Instant asked_at_;
+  Instant rests_until_ = Instant::min();
   Instant published_at_;  // Of the last lease period that followed a break.
   // Since when witnesses have spanned only stretches that begin after `confirmed_`.
   std::optional<Instant> gap_since_;

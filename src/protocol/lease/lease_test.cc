@@ -461,8 +461,24 @@ class CountedLeases : public Leases {
 TEST(LeaseTraffic, DoesNotGrowWithTheMemoryNodesUntilEtcdFallsSilent) {
   const size_t among_forty = CountedLeases(40).SendsInAMinute();
   CountedLeases many(200);
+  EXPECT_LT(among_forty, 4 * 60 * 50);
   EXPECT_LT(many.SendsInAMinute(), among_forty * 11 / 10);
   EXPECT_FALSE(many.IsIsolatedWithoutEtcd());
+}
+
+TEST_F(ManyLeases, AnIdleNodeRulesOutAPauseAtOnceAndNoticesThatItIsCutOff) {
+  LeasePeriods& lease_periods = owner().lease_holder->lease_periods();
+  for (int count = 0; count < 20; ++count) {
+    loop_.RunFor(37ms);
+    const Instant before = loop_.now();
+    lease_periods.AfterConfirming(before - 1ns, loop_, [] {});
+    loop_.RunFor(1ms);
+    EXPECT_GE(lease_periods.confirmed(), before);
+  }
+  EXPECT_EQ(lease_periods.current(), 1);
+  Stall(owner(), memories_);
+  loop_.RunFor(400ms);
+  EXPECT_FALSE(lease_periods.MayWrite(loop_.now()));
 }
 
 TEST_F(ManyLeases, WatchersAloneCannotDeposeAnOwner) {

@@ -113,6 +113,11 @@ void RollCall::OnAsked(const std::string& node, Instant asked) {
   owes_since = std::min(owes_since, asked);
 }
 
+void RollCall::OnHeard(const std::string& node) {
+  if (const auto entry = nodes_.find(node); entry != nodes_.end())
+    entry->second.owes_since = Instant::max();
+}
+
 std::optional<Contact> RollCall::OnAnswer(const std::string& node, Instant asked) {
   Node& state = nodes_[node];
   state.answered = std::max(state.answered, asked);

@@ -36,6 +36,8 @@ class RollCall {
   void OnAsked(const std::string& node, Instant asked);
   // It is gone for good, and no longer counts as unreached unless a set names it.
   void Forget(const std::string& node);
+  // It has answered some other question.
+  void OnHeard(const std::string& node);
   // Returns what follows from it, if that is news.
   std::optional<Contact> OnAnswer(const std::string& node, Instant asked);
 
