@@ -43,7 +43,18 @@ So the C++ client causes no roll call, and any number of proxies cause four. Dir
 
 ## Results
 
-RESULTS
+`benchmarks/many_nodes.py` with default settings and 50 ranges a node, on a machine whose cores other work kept full. These are single runs, and the planner changed between them too. No run after the change had a fail-over.
+
+| Idle: the nodes' cores; of those, the lease threads'; packets a second | 15 nodes | 30 | 60 |
+| --- | --- | --- | --- |
+| Before | 0.43; 0.25; 5,700 | Never at rest | Never at rest: 12 cores, and 267 fail-overs a second |
+| Idle ranges stay, and the roll is called on demand | 0.35; 0.22; 2,700 | 0.72; 0.42; 6,100 | 1.75; 0.90; 17,900, with a few searches left |
+| Idle nodes also renew only with their beats | | | 1.01 and 0.94; 0.34 and 0.33; 9,800 and 9,600 |
+
+The last figures are two windows of one run. In the 35 s before them the planner was still moving copies, at up to 6.5 cores and 85,000 packets a second.
+With two memory nodes frozen for 300 ms under Redis writes, five compute nodes of five were fenced before, and none is now, in two tries each.
+
+Nothing larger than 60 nodes was run. A unit test shows that a compute node's lease messages are the same within a tenth among 40 and 200 memory nodes. The gain of spacing the questions was not measured.
 
 ## What still grows with the cluster
 
