@@ -235,7 +235,7 @@ KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys)
   Pending& pending = lane_.pending_[index];
   pending.index = index;
   pending.place = static_cast<uint32_t>(list.size());
-  PrefetchAhead(&list.emplace_back(&pending));
+  PrefetchAhead(static_cast<const void*>(&list.emplace_back(&pending)));
   for (const KeySlots::Key key : keys.slots) lane_.slots_.AddPending(key, sender);
   const Instant now = lane_.loop_.now();
   const uint64_t pause_count = lane_.pause_count();
