@@ -73,6 +73,9 @@ With all that, the ten proxies carried 1.76 million writes/s, and refused 1.5%. 
 It is now bounded by 64 MiB, some three seconds, and a command that is unanswered 8,192 commands later no longer counts as in flight.
 
 In that run 9,000 `GET`s a second were sent again, because their answers had overtaken [an earlier `GET`'s](ordering-reads.md). Such a one now waits for that answer, and takes the later of the two.
+My first version of that gave a wrong answer, which a reviewer (a model) found by reading. Predecessors are found by 32 bits of a hash, and a false match used to cost only a wait. Now it could give a `GET` another key's value, so the keys are compared, and that is asserted.
+
+The larger window has not run on separate machines, and that nothing latches is shown only by a unit test. A run behind a delaying relay was spoilt by a crowded machine: the proxy lost its lease three to five times a second, and refused 97% of the writes, where the C++ client carried three quarters of them.
 
 ## What stands in the way
 
