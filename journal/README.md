@@ -17,6 +17,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [What a journal commit costs](journal-commits.md)
 - [Witnesses in the pool](witness-design.md)
 - [Transactions across groups](transactions.md)
+- [One record of a key](one-record-of-a-key.md)
 
 ## Reads and snapshots
 
@@ -96,6 +97,9 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Room for new copies, and zones that fail](room-for-copies.md)
 - [Changing a replica set](replica-changes.md)
 - [Joining ranges](joins.md)
+- [Fewer, larger ranges](large-ranges.md)
+- [The planner goes by shares, and cuts where a sample divides the load](shares-and-surges.md)
+- [A memory node gets no more than it keeps up with](slow-memory-nodes.md)
 
 ## Redis clients
 
@@ -111,6 +115,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Long work is born anew](long-work-born-anew.md)
 - [Guarded users](guarded-users.md)
 - [A port that misses some copies](missed-copies.md)
+- [A Redis connection's window](redis-window.md)
 
 ## Loops, connections and overload
 
@@ -123,6 +128,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Descriptors](descriptors.md)
 - [Injecting two microseconds](injected-latency.md)
 - [Lanes that turn in phase](lanes-in-phase.md)
+- [Messages, and the length of a period](messages-and-periods.md)
 
 ## Speed and scale
 
@@ -143,6 +149,9 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Six billion keys](six-billion-keys.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Frames in the client](client-frames.md)
+- [Batches at the owner](batches-at-the-owner.md)
+- [Link-time and profile-guided optimization](build-flags.md)
+- [Bursts of prefetches, and the rest of a memory node's CPU](bursts-of-prefetches.md)
 
 ## Running a cluster
 
