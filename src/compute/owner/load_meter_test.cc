@@ -9,7 +9,9 @@ namespace {
 
 TEST(LoadMeter, TheMedianFollowsTheLoadAndTheBounds) {
   rpc::TestLoop loop;
-  LoadMeter meter(loop);
+  rpc::Server server;
+  LoadWatch watch(loop, server);
+  LoadMeter meter(loop, watch);
   const auto read_from = [&](int first) {
     for (int i = 0; i < 10'000; ++i) meter.CountRead(std::to_string(first + i % 100));
   };
