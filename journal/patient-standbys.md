@@ -59,3 +59,15 @@ An offer is the same news that clients get of a take-over, so they send their wa
 A take-over no longer makes a lane beat.
 
 `Standby` and `IdleRange` are the scenarios.
+
+## What it costs on one machine
+
+`benchmarks/failover.py` at 20,000 writes a second, with two trials of each fault, on a machine with a load average of 100 to 200. The runs are in their order.
+
+| Worst write, ms | No fault | Kill | Freeze |
+| --- | --- | --- | --- |
+| After all of this | 50 | 75 | 89 |
+| Before | 29 | 48 | 32 |
+| After | 24 | 20 | 61 |
+
+That is too noisy to show that a freeze still costs under 50 ms, and both runs after the change missed it. Late beats and slow round trips now raise the patience sooner, so a crowded machine may well pay for that. It needs pairs on a quiet one.
