@@ -51,7 +51,7 @@ These are functions' samples in profiles of different minutes, so only large dif
 | A flush's scratch memory comes from the pool | Its page faults a second | 6,400 | 1,100 |
 | Jobs leave the pool's warm reserve to the loops | MB handed to loops cold while loading, in a pair | 1,354, with the jobs' | 208 |
 | A job takes up to four steps for each pass through the loop | Wake-ups of flushers and mergers a second, in a pair | 845 | 538 |
-| A replica that serves no reads takes in 128 KiB at a time, not 32 | Not measured by itself | | |
+| A replica that serves no reads takes in 128 KiB at a time, not 32 | Not measured by itself. Reverted: in a pool of 1 MiB, the log that waited for its index had grants paced | | |
 
 The flat retry table, which took 750 as a B-tree and now takes 210 to 330, came with the owner's batches.
 

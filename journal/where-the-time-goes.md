@@ -117,3 +117,8 @@ Through the C++ client Weir now misses no more than the model, and its median is
 - **One lane or two** is not decided by these runs. One has the lower median and a third less CPU on compute nodes. Its run had a machine that lost 3.9 cores.
 - **Through proxies the machines wait for each other.** Owners answer in 12 ms, but a connection's replies leave in order, so each waits for the slowest of some hundreds. A write that has waited for 90 ms beside another connection's use of its key is refused, which is nearly all of the 0.5%.
 - **The pool measured its own limit.** 3,000 connections with 24 commands each, through proxies of four lanes, carried 0.6M writes a second. A batch of 12 took 37 ms, so the full rate needs about 170,000 commands in flight, and that pool had 72,000.
+- That build could give a proxy's `GET` another key's value if their hashes collided, which a reader of the code found afterwards. The checker saw no such answer in these runs.
+
+## The limits of 0.5.0
+
+The questions: how does 0.4.1 fare on the same machines, what happens at twice the load and beside a frozen third of the memory nodes, and what does a pool that is large enough carry?

@@ -49,7 +49,7 @@ class Inbox {
   void Clear();
 
  private:
-  static constexpr size_t kMuch = 128 * kKiB;
+  static constexpr size_t kMuch = 32 * kKiB;
 
   struct Granted {
     uint64_t number;
