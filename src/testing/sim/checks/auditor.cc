@@ -44,13 +44,21 @@ Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
         if (Refresh(range, memory)) Audit(range);
       }
     });
-    NodeAt(memory).set_mark_watch([this, memory](RangeId id, bool covers_run) {
-      if (!ranges_.contains(id)) return;
-      Copy& copy = ranges_.at(id).copies[memory];
-      if (covers_run) copy.marked.first = UINT64_MAX;
-      if (copy.holding) copy.marked = std::max(copy.marked, copy.holding->history.rank());
-    });
+    NodeAt(memory).set_mark_watch(
+        [this, memory](RangeId id, bool covers_run) { return WatchMark(memory, id, covers_run); });
   }
+}
+
+// A mark covers what the replica held when it was asked. By the time that etcd has taken it, the
+// replica may hold more, or be out of service.
+Task Auditor::WatchMark(size_t memory, RangeId id, bool covers_run) {
+  log::Rank covered = Holding::Of(*NodeAt(memory).service()->Find(id)).history.rank();
+  if (covers_run) covered.first = UINT64_MAX;
+  return [this, memory, id, covered] {
+    if (!ranges_.contains(id)) return;
+    Copy& copy = ranges_.at(id).copies[memory];
+    copy.marked = std::max(copy.marked, covered);
+  };
 }
 
 // Also the ranges within its keys of which nobody knows any more.

@@ -87,6 +87,7 @@ class Auditor {
     }
   };
 
+  Task WatchMark(size_t memory, RangeId id, bool covers_run);
   void WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log);
   Reign& ReignOf(Range& range, size_t compute, uint32_t lane, const owner::Replicator& log);
   void WatchKeys(Range& range, Reign& reign, const owner::Replicator& log);

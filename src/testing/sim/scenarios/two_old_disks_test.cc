@@ -53,6 +53,28 @@ TEST_F(Scenario, TwoOldDisksAreNoticedIfTheThirdCopyWasBehind) {
   EXPECT_FALSE(OpensAfterTwoDisksGoBack(scene, [&] { scene.Freeze(2, 0s, 1s); }));
 }
 
+TEST_F(Scenario, TwoOldDisksAreNoticedIfOneFailedWhileItsMarkWasUnderWay) {
+  Scene scene(3);
+  MemoryNode& node = scene.memory(1);
+  bool failed_first = false;
+  const auto fail_disk = [&](RangeId range, bool /*covers_run*/) -> Task {
+    scene.After(100us, [&, range] {
+      replica::Replica& replica = *node.service()->Find(range);
+      const std::lock_guard lock(replica);
+      replica.Fail(absl::InternalError("the disk has failed"));
+    });
+    return [&, range] {
+      failed_first = !node.service()->Find(range)->failure().empty();
+      node.set_mark_watch([](RangeId, bool) -> Task { return [] {}; });
+    };
+  };
+  EXPECT_FALSE(OpensAfterTwoDisksGoBack(scene, [&] {
+    scene.memory(2).Kill();
+    node.set_mark_watch(fail_disk);
+  }));
+  EXPECT_TRUE(failed_first);
+}
+
 TEST_F(Scenario, TwoOldDisksAreNoticedIfTheyDoNotKnowTheThirdCopy) {
   Scene scene(4);
   scene.memory(2).Kill();

@@ -88,8 +88,9 @@ void MemoryNode::Start() {
           },
       .leave_mark =
           [this](RangeId range, auto done) {
-            LeaveMark([this, range, done = std::move(done)](bool left) mutable {
-              if (left) mark_watch_(range, /*covers_run=*/!settings_.replica.ack_disk);
+            Task on_taken = mark_watch_(range, /*covers_run=*/!settings_.replica.ack_disk);
+            LeaveMark([on_taken = std::move(on_taken), done = std::move(done)](bool left) mutable {
+              if (left) on_taken();
               done(left);
             });
           },

@@ -125,8 +125,8 @@ class MemoryNode final : public Node {
 
   // `watch` runs after each start, and after each turn that may have changed a replica.
   void set_watch(std::function<void()> watch) { watch_ = std::move(watch); }
-  // It runs when etcd has taken a mark that the range's owner had asked for.
-  using MarkWatch = std::function<void(RangeId, bool covers_run)>;
+  // It runs when the range's owner asks for a mark. What it returns runs if etcd takes that mark.
+  using MarkWatch = std::function<Task(RangeId, bool covers_run)>;
   void set_mark_watch(MarkWatch watch) { mark_watch_ = std::move(watch); }
   // Null while it is down.
   replica::Service* service() const { return service_.get(); }
@@ -152,7 +152,7 @@ class MemoryNode final : public Node {
   void LeaveMark(absl::AnyInvocable<void(bool)> done);
 
   std::function<void()> watch_;
-  MarkWatch mark_watch_ = [](RangeId, bool) {};
+  MarkWatch mark_watch_ = [](RangeId, bool) -> Task { return [] {}; };
   Lifetime stopping_;
   Disks disks_;
   uint32_t level_ = kFirstLevel;
