@@ -503,6 +503,10 @@ void Takeover::Recheck(const quorum::Verdict& verdict) {
 // gets the confirmation that it would need to count it again.
 void Takeover::AskWitnesses(const quorum::Verdict& verdict) {
   const log::RangeState& log = logs_.at(verdict.best);
+  // A range that was joined replaces no witness, so its copies must not wait for one.
+  if (backoff_ >= kWitnessBackoff && HintedSuccessorRange(lane_.directory, log)) {
+    Bury(log, std::nullopt);
+  }
   for (const log::Witness& witness : log.witnesses) {
     if (lane_.directory.IsLost(witness.node)) continue;
     ++unanswered_;

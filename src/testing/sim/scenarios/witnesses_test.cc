@@ -183,6 +183,26 @@ TEST_F(Witnessed, AfterAPowerCutASilentWitnessIsAwaitedUntilItIsDeclaredLost) {
   EXPECT_TRUE(scene_.Take(scene_.first));
 }
 
+TEST_F(Witnessed, AJoinedRangeIsBuriedAlthoughItsWitnessStaysAway) {
+  SetEtcdAway(false);
+  const Route upper = scene_.Call(wire::Split{"m"}).value();
+  scene_.Pass(3s);
+  const std::string witness = Named(0, upper.range.id).serving.at(0);
+  ASSERT_TRUE(scene_.Call(wire::Join{upper.range.id}));
+  scene_.memory(2).Kill();  // So nothing is buried yet.
+  scene_.Pass(1s);
+  Memory(witness).Kill();
+  scene_.Pass(5s);  // The lower range replaces it, if it has it too.
+  ASSERT_TRUE(scene_.Holds(0, upper.range.id));
+  scene_.RestartComputeAndClient();
+  for (const size_t index : {0, 1, 2}) CutPower(index);
+  ASSERT_TRUE(scene_.Take(scene_.first));
+  EXPECT_FALSE(scene_.Take(upper));
+  scene_.Pass(10s);
+  for (const size_t index : {0, 1, 2}) EXPECT_FALSE(scene_.Holds(index, upper.range.id));
+  EXPECT_EQ(scene_.Get("x"), "old");
+}
+
 TEST_F(Witnessed, WitnessesWithEmptyOrOldDisksBarNothing) {
   const Names serving = Named().serving;
   MemoryNode::Disks old_disks = Memory(serving[0]).CopyDisks();
