@@ -181,3 +181,4 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [The layout of the source, and its names](source-layout.md)
 - [Where no fix exists](where-no-fix-exists.md)
 - [An independent check of 0.5.0](independent-check-of-0.5.md)
+- [An independent check of batches, witnesses and the roll call](independent-check-of-batches.md)
