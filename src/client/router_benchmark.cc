@@ -39,7 +39,7 @@ struct Rig {
   }
 
   template <class Batch>
-  void HandleBatch(std::string body) {
+  void HandleBatch(const std::string& body) {
     server.Handle<Batch>([this, body](rpc::ReplyTo to, const Batch& batch) {
       uint32_t index = 0;
       answers.Clear();

@@ -299,11 +299,9 @@ class TestCluster {
   }
 
   template <class Request>
-  void Run(const std::string& node, const Request& request, bool sheddable, Respond respond) {
-    Call call{.node = node,
-              .type = Request::kType,
-              .sheddable = sheddable,
-              .respond = std::move(respond)};
+  void Run(const std::string& node, const Request& request, bool sheddable,
+           const Respond& respond) {
+    Call call{.node = node, .type = Request::kType, .sheddable = sheddable, .respond = respond};
     Describe(request, call);
     call.serve = [this, node, bytes = Encoded(request)](const Respond& to) {
       Request copy;

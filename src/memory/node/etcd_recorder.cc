@@ -78,7 +78,7 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
 absl::StatusOr<uint64_t> EtcdRecorder::CountSetbacks(const Testimony& folders) {
   const uint64_t found =
       folders.ShowsSetback(found_at_revision_, found_end_) ? folders.setbacks + 1 : 0;
-  const absl::StatusOr<uint64_t> count =
+  absl::StatusOr<uint64_t> count =
       Patiently(patience_, [&] { return control::CountSetbacks(etcd_, folders.setbacks, found); });
   WEIR_TRY(count.status());
   confirmed_ = {*count, static_cast<uint64_t>(found_at_revision_), mark_.durable_end};

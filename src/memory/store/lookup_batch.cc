@@ -98,6 +98,7 @@ void LookupBatch::Begin(Memtables& memtables, LookupSources sources, Answer answ
     guesses[i] = guess.value_or(0);
     guess ? likely.Add(i) : settle(i, /*missed=*/true);
   }
+  if (index == nullptr) return;
   for (const size_t i : likely) burst.Add(index->EntryOf(guesses[i]));
   burst.Issue();
   for (const size_t i : likely) {

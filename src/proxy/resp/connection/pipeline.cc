@@ -462,6 +462,7 @@ void Pipeline::Send(Number number) {
   AddLoad(slot);
   if (slot.kind == Kind::kGet || (slot.simple && slot.kind == Kind::kExists))
     return StoreFor(slot).Read(window_.LeastKeyOf(slot), slot.kind == Kind::kExists, *this, number);
+  WEIR_CHECK(request != nullptr);
   if (slot.simple) return StoreForWrite(request->birth).Write(request->plan.steps, *this, number);
   switch (slot.kind) {
     case Kind::kMultiGet:
