@@ -26,14 +26,25 @@ and a C++ program with 2,000 calls in flight. Each is the only writer of its key
 Faults overlap at random: kills, freezes, clean stops, cuts, lost packets, held connections, splits and moves, an old or empty disk while another copy lags, a drain, and a crash of everything.
 The upgrade starts on 0.4.1, with a client of each library, and has faults between its steps.
 
-| Cluster | Runs | Answers in each, C++ | Deep Redis | Recorded | Wrong |
+| Cluster | Commit | Answers, C++ | Deep Redis | Recorded | Wrong |
 | --- | --- | --- | --- | --- | --- |
-| 5 memory nodes, `--ack disk` | 1 | 333,000 | 327,000 | 21,000 | 0 |
-| 7 compute and 7 memory nodes, `--ack disk` | 1 | 322,000 | 304,000 | 27,000 | 0 |
-| 5 memory nodes, `--ack memory` | 1 | 311,000 | 364,000 | 20,000 | 0 |
-| Upgrade from 0.4.1 | 1 | 748,000 | 274,000 | 32,000 | 0 |
+| 5 memory nodes, `--ack disk` | 72f36377 | 333,000 | 327,000 | 21,000 | 0 |
+| | 151e866d | 91,000 | 158,000 | 29,000 | 0 |
+| The same under ASan | 6948bfcd | | 88,000 | 11,000 | 0 |
+| The same under TSan | 6948bfcd | | 37,000 | 5,500 | 0 |
+| 7 compute and 7 memory nodes, `--ack disk` | 72f36377 | 322,000 | 304,000 | 27,000 | 0 |
+| | 151e866d | 105,000 | 185,000 | 37,000 | 0 |
+| 5 memory nodes, `--ack memory` | 72f36377 | 311,000 | 364,000 | 20,000 | 0 |
+| | 151e866d | 145,000 | 175,000 | 19,000 | 0 |
+| Upgrade from 0.4.1 | 72f36377 | 748,000 | 274,000 | 32,000 | 0 |
 
-Three earlier runs failed by mistakes of the test itself. Its keys lay in a recorded interval, it started memory nodes before etcd, and it took an old node's `ERR` for `ADDBY` as a violation.
+Each row is one run, and counts successful calls. The sanitizers reported nothing. The recorded test's `witnesses.py`, `tides.py` and `stuck.py` passed one seed each on 72f36377.
+On 151e866d, the upgrade and two more runs were stopped for lack of time before their answers were judged. The later changes to the product, up to e5c31975, were only read.
+
+[test_any_two_disks.py](../tests/test_any_two_disks.py) puts back or empties two of five disks, amid other faults. In 12 seeds, on two earlier builds, each key was right or refused.
+With four disks and etcd's folder put back, which no promise covers, the test does report the loss.
+
+Three early runs of `test_medley.py` failed by mistakes of the test itself. Its keys lay in a recorded interval, it started memory nodes before etcd, and it took an old node's `ERR` for `ADDBY` as a violation.
 The machine was heavily overloaded, so waits were not judged.
 
 ## Which promises that covers
@@ -49,10 +60,13 @@ The machine was heavily overloaded, so waits were not judged.
 
 ## The tests that changed with the code
 
-No fault test was deleted or made to accept more, with one exception that follows a narrower promise: two silent memory nodes now [fence only their ranges](missed-copies.md).
+No fault test was deleted. Two accept more than before: the audit below, and one that follows a narrower promise, as two silent memory nodes now [fence only their ranges](missed-copies.md).
 
 Three had their timing or set-up changed and keep their assertions. The paused `DELRANGE` in `test_fencing.py` no longer shows that its first range was erased before the pause.
 A disk limit in `freeing_test.cc` was halved. The recorded faults of witnesses got `--replace-after=1h` after a failure, as they assume that no copy moves.
+
+The simulator's audit of marks [was changed](bugs/the-auditor-overlooks-a-failed-replicas-mark.md) after seven seeds failed. It now accepts the mark of a replica that fails before etcd answers, and is stricter for a healthy one.
+That matches what a mark promises. It was read, not run.
 
 These were loosened. None tests a fault's effect on data.
 
