@@ -122,3 +122,24 @@ Through the C++ client Weir now misses no more than the model, and its median is
 ## The limits of 0.5.0
 
 The questions: how does 0.4.1 fare on the same machines, what happens at twice the load and beside a frozen third of the memory nodes, and what does a pool that is large enough carry?
+
+This was 729a55f4, on hosts that took away far more: 0.7 to 1.4 cores of the median compute machine, and over 3 of the last. Each row is one run, in this order. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%, ms | Missed | Refused | Nodes' CPU, µs | Cores taken from the median compute machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| Defaults | 23.4 / 24.5 / 24.5 | 27; 1,032 | **26.7%** | 1.0% | 21 | 1.3 |
+| The model | | 16; 268 | 13.8% | | | 1.2 |
+| 0.4.1 | 34.3 / 36.1 / 36.1 | 24; 250 | **15.4%** | 0.06% | 21 | 0.8 |
+| After `weir spread` | 10.3 / 12.3 / 12.3 | 21; 872 | 9.0% | 0.1% | 20 | 0.7 |
+| Proxies, with 10,000 connections of 24 commands | 28.9 / 32.7 / 32.7 | 1,728; not issued | All; 1.2M a second were carried | 0.04% | 33 | 0.9 |
+| The model | | 13; 804 | 6.2% | | | 0.9 |
+| A zone of 13 memory nodes frozen half-way | 25.4 / 25.8 / 25.8 | 27; refused | 20.1% | 1.3% | | 0.7 |
+| 3.6M writes a second | 34.6 / 34.7 / 34.7 | 63; refused | 58%; 3.1M a second were carried | 10% | 17 | 1.4 |
+| The model at 3.6M | | 22; over 2,000 | 34% | | | 1.1 |
+
+- **On such hosts Weir is well above the model, and in this one pair it was worse than 0.4.1.** Eight of twenty owners were on machines that lost over two cores, and 17% to 54% of their writes were late. The planner relieves one node in ten at most. One load machine was starved too, in most runs.
+- **The refusals have a new cause.** They were for a range's `backlog`, and none for a lane's CPU.
+- **`weir spread` brought the loading to the limit.**
+- At 3.6M the lanes were 53% to 71% busy. The tunnels, which the model also fills, were the limit.
+
+One pair on changing hosts does not say whether the redesign helps on the same machines. That is the next question, with three runs of each release in turn.
