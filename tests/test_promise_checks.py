@@ -279,6 +279,9 @@ FENCES = {
         "1 ?-21 SET k a > LOST; 2 11-12 SET k b > OK; 2 22-23 GET k > a", "20.5", "19"),
     "lands after a lookup that missed it": (
         "1 9-21 SET k a > LOST; 2 ?-12 GET k > nil; 2 22-23 GET k > a", "10.05", "11"),
+    "lands before a lookup that cannot tell, and is undone": (
+        "1 9-21 MULTI SET {g}y b , EXEC NX {g}x > LOST; 2 11-14 GET {g}y > b;"
+        "3 12-13 GET {g}x > nil; 2 15-16 GET {g}y > ?", "b", "nil"),
     "is a transaction that writes": (
         "1 15-21 MULTI ? > [nil]; 2 11-12 DEL k > 0", "GET k", "SET k a XX"),
 }

@@ -142,8 +142,9 @@ def _moves(steps: list[Step], done: int, rows: Rows) -> list[tuple[int, Rows]]:
         new_rows, reply = execute(rows, step.call.words, step.call.sent)
         if step.call.in_doubt or reply == step.call.reply:
             move = done | step.bit | step.shuts_out, new_rows
-            if not step.call.writes:
-                return [move]  # Placing a read that fits rules out no order.
+            # Placing a read that fits rules out no order, unless it shuts out a write in doubt.
+            if not step.call.writes and not step.shuts_out & ~done:
+                return [move]
             moves.append(move)
     return moves
 
