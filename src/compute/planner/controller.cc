@@ -242,7 +242,10 @@ void Controller::FreeSpentNotes(const ClusterState& state, const Survey& survey)
   for (const auto& [node, answer] : survey.inventories) {
     if (answer.reply && state.members.contains(node)) inventories[node] = &*answer.reply;
   }
-  for (auto& [node, notes] : spent_notes_.Find(inventories)) {
+  const auto marked_end = [this](const std::string& node) {
+    return directory_.seen_marks().MarkedEnd(node);
+  };
+  for (auto& [node, notes] : spent_notes_.Find(inventories, marked_end)) {
     node_client_.Call(NodeClient::EndpointOf(state.members.at(node)),
                       wire::FreeNotes{std::move(notes)}, [](const auto& /*result*/) {});
   }

@@ -21,18 +21,36 @@ bool AllHavePassed(const Copies& copies, const log::Note& note) {
 
 }  // namespace
 
-SpentNotes::ByNode SpentNotes::Find(const Inventories& inventories) {
-  bool is_durable = true;
-  for (const auto& [node, before] : std::exchange(boot_ids_and_journal_ends_, {})) {
+bool SpentNotes::Candidates::Reached(
+    const Inventories& inventories,
+    absl::FunctionRef<uint64_t(const std::string& node)> end_of) const {
+  return std::ranges::all_of(boot_ids_and_journal_ends, [&](const auto& entry) {
+    const auto& [node, before] = entry;
     const auto now = inventories.find(node);
-    is_durable = is_durable && now != inventories.end() &&
-                 now->second->continuity.boot_id() == before.first &&
-                 now->second->notes.value.journal_durable_end >= before.second;
-  }
+    return now != inventories.end() && now->second->continuity.boot_id() == before.first &&
+           end_of(node) >= before.second;
+  });
+}
+
+bool SpentNotes::Candidates::Has(const std::string& node, const log::Note& note) const {
+  const auto found = notes.find({note.range, node});
+  return found != notes.end() && found->second == note;
+}
+
+SpentNotes::ByNode SpentNotes::Find(
+    const Inventories& inventories,
+    absl::FunctionRef<uint64_t(const std::string& node)> marked_end) {
+  const bool is_durable = passed_.Reached(inventories, [&](const std::string& node) {
+    return inventories.at(node)->notes.value.journal_durable_end;
+  });
+  const bool is_marked = buried_.Reached(inventories, marked_end);
+  const bool awaits_marks = !is_marked && !buried_.notes.empty() &&
+                            buried_.Reached(inventories, [](const auto&) { return UINT64_MAX; });
+  Candidates passed;
   std::map<RangeId, Copies> noted;
   for (const auto& [node, inventory] : inventories) {
-    boot_ids_and_journal_ends_[node] = {inventory->continuity.boot_id(),
-                                        inventory->notes.value.journal_end};
+    passed.boot_ids_and_journal_ends[node] = {inventory->continuity.boot_id(),
+                                              inventory->notes.value.journal_end};
     for (const log::Note& note : inventory->notes.value.kept) noted.try_emplace(note.range);
   }
   for (const auto& [node, inventory] : inventories) {
@@ -42,18 +60,21 @@ SpentNotes::ByNode SpentNotes::Find(const Inventories& inventories) {
       }
     }
   }
-  const auto passed_before = std::exchange(passed_, {});
+  Candidates buried = passed;
   ByNode spent;
   for (const auto& [node, inventory] : inventories) {
     for (const log::Note& note : inventory->notes.value.kept) {
       if (!AllHavePassed(noted.at(note.range), note)) continue;
-      passed_[{note.range, node}] = note;
-      const auto before = passed_before.find({note.range, node});
-      if (is_durable && before != passed_before.end() && before->second == note) {
+      const bool is_buried = noted.at(note.range).empty();
+      (is_buried ? buried : passed).notes[{note.range, node}] = note;
+      if (is_buried ? is_marked && buried_.Has(node, note)
+                    : is_durable && passed_.Has(node, note)) {
         spent[node].push_back(note);
       }
     }
   }
+  passed_ = std::move(passed);
+  if (!awaits_marks) buried_ = std::move(buried);
   return spent;
 }
 

@@ -20,11 +20,13 @@ class SpentNotesTest : public testing::Test {
   bool Frees() {
     SpentNotes::Inventories all;
     for (const auto& [name, inventory] : nodes_) all[name] = &inventory;
-    return spent_.Find(all) == SpentNotes::ByNode{{"w", nodes_["w"].notes.value.kept}};
+    const auto marked_end = [this](const std::string& node) { return marked_ends_[node]; };
+    return spent_.Find(all, marked_end) == SpentNotes::ByNode{{"w", nodes_["w"].notes.value.kept}};
   }
   bool FreesAtAll() { return Frees() || Frees(); }
 
   std::map<std::string, wire::Inventory::Reply> nodes_;
+  std::map<std::string, uint64_t> marked_ends_;
   SpentNotes spent_;
 };
 
@@ -58,6 +60,18 @@ TEST_F(SpentNotesTest, OneOfARangeWithoutCopiesGoesOnceItHasStoodStill) {
   EXPECT_FALSE(Frees());
   nodes_["w"].notes.value.kept.front().position = 200;
   EXPECT_FALSE(Frees());
+  EXPECT_TRUE(Frees());
+}
+
+TEST_F(SpentNotesTest, OneOfARangeWithoutCopiesStaysUntilMarksCoverTheBurials) {
+  for (const char* member : {"a", "b", "c"}) nodes_[member].replicas.clear();
+  wire::KeptNotes& journal = nodes_["a"].notes.value;
+  journal.journal_end = journal.journal_durable_end = 7;
+  EXPECT_FALSE(FreesAtAll());
+  // A busy node's mark never reaches the end that the latest survey saw.
+  journal.journal_end = journal.journal_durable_end = 9;
+  EXPECT_FALSE(Frees());
+  marked_ends_["a"] = 7;
   EXPECT_TRUE(Frees());
 }
 

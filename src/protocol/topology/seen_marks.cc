@@ -42,6 +42,12 @@ void SeenMarks::NoteRunning(const std::string& node, const Beginning& process) {
   if (process.boot_id != 0 && !Holds(past.starts, process.start)) past.Succeed(process);
 }
 
+uint64_t SeenMarks::MarkedEnd(const std::string& node) const {
+  const std::lock_guard lock(mutex_);
+  const auto past = by_node_.find(node);
+  return past != by_node_.end() ? past->second.marked_end : 0;
+}
+
 bool SeenMarks::WentBackSince(const std::string& node, uint64_t boot_id) const {
   const std::lock_guard lock(mutex_);
   const auto found = by_node_.find(node);

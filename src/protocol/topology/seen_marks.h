@@ -32,6 +32,8 @@ class SeenMarks {
 
   // Whether the node's disk is known to have gone back in time since that boot id.
   bool WentBackSince(const std::string& node, uint64_t boot_id) const;
+  // How much of its journal the node's latest process has marked.
+  uint64_t MarkedEnd(const std::string& node) const;
 
  private:
   struct Past {

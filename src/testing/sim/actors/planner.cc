@@ -429,7 +429,11 @@ void Planner::FreeSpentNotes() {
     if (!inventories_.contains(memory.name())) return;
     all[memory.name()] = &inventories_.at(memory.name());
   }
-  const quorum::SpentNotes::ByNode spent = spent_notes_.Find(all);
+  std::map<std::string, uint64_t> marked_ends;
+  for (const auto& node : cluster_.memories)
+    marked_ends[node->name()] = node->mark().journal_durable_end;
+  const quorum::SpentNotes::ByNode spent =
+      spent_notes_.Find(all, [&](const std::string& node) { return marked_ends.at(node); });
   for (Memory& memory : memories_) {
     if (!spent.contains(memory.name())) continue;
     memory.caller->Call(wire::FreeNotes{spent.at(memory.name())}, [](const auto& /*result*/) {});

@@ -41,6 +41,7 @@ Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
   for (size_t memory = 0; memory < cluster.memories.size(); ++memory) {
     NodeAt(memory).set_watch([this, memory] {
       for (auto& [id, range] : ranges_) {
+        CreditRegularMarks(range);
         if (Refresh(range, memory)) Audit(range);
       }
     });
@@ -59,6 +60,18 @@ Task Auditor::WatchMark(size_t memory, RangeId id, bool covers_run) {
     Copy& copy = ranges_.at(id).copies[memory];
     copy.marked = std::max(copy.marked, covered);
   };
+}
+
+// Nobody asks for a mark of a buried copy, but any mark of its node covers what it had held.
+void Auditor::CreditRegularMarks(Range& range) {
+  for (size_t memory = 0; range.joined_away && memory < range.copies.size(); ++memory) {
+    Copy& copy = range.copies[memory];
+    if (!copy.unmarked_burial) continue;
+    const auto [journal_end, rank] = *copy.unmarked_burial;
+    if (NodeAt(memory).mark().journal_durable_end < journal_end) continue;
+    copy.marked = std::max(copy.marked, rank);
+    copy.unmarked_burial.reset();
+  }
 }
 
 // Also the ranges within its keys of which nobody knows any more.
@@ -265,6 +278,9 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
     Fail(range, name + " was freed, but is a member");
   }
   copy.freed = true;
+  if (range.joined_away) {
+    copy.unmarked_burial = {NodeAt(memory).service()->journal_durable_end(), before.history.rank()};
+  }
   copy.owed = std::max(copy.owed, std::exchange(copy.counted, 0));
   now.buried ? Announce(Phase::kBuried, range, compute, memory)
              : Announce(Phase::kFreed, range, compute, std::nullopt);

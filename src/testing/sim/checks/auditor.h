@@ -37,6 +37,8 @@ class Auditor {
     Position counted = 0;  // Owners have counted on it for this much of the committed log.
     log::Rank marked;      // What etcd's mark covers.
     Position owed = 0;     // It must not vote with less.
+    // Of a buried copy: its node's durable journal, and its log, just before.
+    std::optional<std::pair<uint64_t, log::Rank>> unmarked_burial;
     // What had committed when it was first fenced since its node started, unless it has voted since
     // then. It must not leave quarantine with less.
     std::optional<Position> owed_to_rejoin;
@@ -87,6 +89,7 @@ class Auditor {
     }
   };
 
+  void CreditRegularMarks(Range& range);
   Task WatchMark(size_t memory, RangeId id, bool covers_run);
   void WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log);
   Reign& ReignOf(Range& range, size_t compute, uint32_t lane, const owner::Replicator& log);
