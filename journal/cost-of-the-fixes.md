@@ -56,3 +56,18 @@ The same comparison with all corrections did not bear those two readings out.
 
 So the C++ client's peak is 6% to 9% lower, and the Redis path's is unchanged. All of the loss is in the compute nodes, which take about a tenth more CPU.
 The likely cause is that [every request now notes its key](late-writes.md) in a table of 2 MiB a lane, which is a cache miss. That was not profiled.
+
+## After the request path was redesigned
+
+`benchmarks/headline.py --keys 3000000 --seconds 6` ran 0.4.1 and e5c31975 in turn, on a machine of their own. Its host was short of CPU in the first pair.
+
+| | 0.4.1 | e5c31975 |
+| --- | --- | --- |
+| C++ client: peak, thousand writes/s | 877, 1,113, 1,191 | 1,364, 1,596, 1,390 |
+| Its CPU-seconds a million | 9.6, 7.9, 8.1 | 6.2, 5.8, 6.4 |
+| Redis protocol: peak | 306, 327, 304 | 381, 427, 476 |
+| Its CPU | 25.7, 24.2, 24.5 | 21.0, 19.8, 20.4 |
+| Its median write at 200,000 a second, ms | 7.5, 6.8, 6.9 | **8.1, 7.7, 7.7** |
+
+The Redis median is about a tenth longer, which is not traced. The ports now have lanes of their own, so a write crosses one more loop.
+An earlier try with dc417ce9 met a host that kept the machine waiting for 190 to 400 CPU-seconds in five runs of six. It gave 739, 1,358 and 814 against 557, 558 and 832, and 196, 400 and 168 against 136, 163 and 203.

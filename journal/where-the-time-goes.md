@@ -143,3 +143,34 @@ This was 729a55f4, on hosts that took away far more: 0.7 to 1.4 cores of the med
 - At 3.6M the lanes were 53% to 71% busy. The tunnels, which the model also fills, were the limit.
 
 One pair on changing hosts does not say whether the redesign helps on the same machines. That is the next question, with three runs of each release in turn.
+
+## 0.4.1 and 729a55f4 in turn
+
+These ran on one further cluster, in the order of the rows. 0.4.1 was built with GCC, and 729a55f4 with Clang. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%; worst, ms | Lookup: median; slowest 1%, ms | Missed | Refused | CPU: compute; memory, µs | First lane busy | Fail-overs a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The model | | 14; 95; 506 | 15; 102 | 6.0% | | | | |
+| 729a55f4 | 23.4 / 24.2 / 24.2 | 22.3; 80; 519 | 18.4; 70 | **4.6%** | None | 7.8; 13.0 | 0.33 | 1.4 |
+| The model | | 14; 60; 182 | 15; 72 | 1.8% | | | | |
+| 0.4.1 | 26.8 / 28.2 / 28.2 | 23.6; 138; 533 | 17.8; 81 | 18.7% | 3,464 | 7.0; 14.6 | 0.53 | 1.5 |
+| 729a55f4 | 24.6 / 24.8 / 24.8 | 20.7; 73; 245 | 18.1; 66 | **3.3%** | None | 8.0; 13.2 | 0.35 | 0.4 |
+| The model | | 14; 41; 121 | 14; 56 | 0.4% | | | | |
+| 0.4.1 | 30.3 / 30.4 / 30.4 | 23.6; 203; 616 | 18.4; 104 | 15.2% | 7,229 | 6.9; 15.1 | 0.54 | 4.5 |
+| 729a55f4 | 33.0 / 33.2 / 33.2 | 19.9; 50; 208 | 16.8; 46 | **1.0%** | None | 7.7; 13.2 | 0.32 | 0.8 |
+| The model | | 12; 34; 129 | 12; 47 | 0.2% | | | | |
+| 0.4.1 | 32.1 / 32.3 / 32.3 | 21.8; 92; 256 | 18.1; 57 | 5.4% | None | 6.9; 15.0 | 0.56 | 2.5 |
+
+On the same machines the redesign misses a quarter to a fifth as many writes as 0.4.1. It is still above the mean of the model's runs before and after it: 4.6% against 3.9%, 3.3% against 1.1%, and 1.0% against 0.3%.
+
+**It saves almost no CPU here: 21 µs against 22.** The fall from 28 to 19 across the earlier tables was mostly a change of machines, since the first cluster had older processors. Two lanes take more than 0.4.1's one, and what batches save on one machine
+goes into packets and wake-ups at this shape.
+
+## What stands in the way
+
+| Gap | The measurement that shows it |
+| --- | --- |
+| The median is 1.5 times the model's. | A request waits 0.8 ms to be read and about 2 ms to be sent at each crossing of the owner. A write also waits for the third copy, where the model takes two. |
+| A starved compute machine makes its ranges' writes late, and the planner relieves few such machines. | On slow hosts eight owners had 17% to 54% of their writes late, and refused some for their `backlog`. |
+| CPU is five times the limit. | A memory node has about 7,000 wake-ups a second for 140,000 writes and lookups. A store that holds only ten seconds of its writes also flushes every replica about once a second. |
+| Proxies carry the load, but not in time. | Deep pipelines had a median of 55 ms. A batch of 12 commands took 37 to 66 ms, so no pool has carried the load. A proxy's frames held under four items. |

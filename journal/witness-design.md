@@ -53,7 +53,7 @@ The range's state lists its witnesses. Each is **serving**, since some position,
 3. **Promises.** A witness refuses notes from below the epoch of its last fence, and forgets that when it restarts. So its notes count only once a quorum has confirmed the owner, in a round that began after the owner had heard its boot id.
 4. **Take-over.** A majority of voters needs no witness. Any other basis, once it is fenced, fences every witness that the best log names, and adopts no log below a note.
    It awaits a silent one until that is declared lost. One that has no note bars nothing.
-5. **Letting go.** A note is freed once every member that any copy names durably holds the log as far, or no node has a copy. The planner looks for those when all memory nodes answer.
+5. **Letting go.** A note is freed once every member that any copy names durably holds the log as far, or no node has a copy and [marks cover the burials](bugs/notes-of-a-joined-range-go-too-soon.md). The planner looks for those when all memory nodes answer.
 6. **An adopted swap.** Until its start record commits, a successor counts neither the newcomer nor the leaving member alone as a third copy: it needs all four, a note, or marks. That rule has [its own entry](bugs/an-adopted-swap-counts-the-leaving-member.md).
 
 | Event | What happens |
@@ -100,7 +100,7 @@ Behind a rough modelled network with round trips of 7 ms, waits of 3, 6 and 10 m
 ## What it gained
 
 On 20 + 40 machines, with the wait of 3 ms and no fault, memory nodes were asked for 34 marks a second in all, and etcd was off the path. 1.4% of writes spent over 50 ms in their owner, take-overs included, and 1.5% of single appends took that long.
-So the wait for a third party no longer adds to that tail. Late writes fell from 19% to 6% between two runs, but much else changed between them, so that is not the witness's gain alone. No run there had a fault.
+So the wait for a third party no longer adds to that tail. Late writes fell from 19% to 6% between two runs, but much else changed between them, so that is not the witness's gain alone. Later runs had [a frozen node and a frozen zone](where-the-time-goes.md).
 
 These runs had 4 + 8 nodes in three zones on one crowded machine, modelled round trips of 4 ms, and 20,000 writes/s through the C++ client. Each cell is one run of 4 s: median and p99 in ms, and late writes. No write was refused, and etcd took only its regular 2 to 6 writes a second.
 
