@@ -164,7 +164,7 @@ These ran on one further cluster, in the order of the rows. 0.4.1 was built with
 On the same machines the redesign misses a quarter to a fifth as many writes as 0.4.1. It is still above the mean of the model's runs before and after it: 4.6% against 3.9%, 3.3% against 1.1%, and 1.0% against 0.3%.
 
 **It saves almost no CPU here: 21 µs against 22.** The fall from 28 to 19 across the earlier tables was mostly a change of machines, since the first cluster had older processors. Two lanes take more than 0.4.1's one, and what batches save on one machine
-goes into packets and wake-ups at this shape.
+probably goes into packets and wake-ups at this shape.
 
 ## What stands in the way
 
@@ -172,5 +172,5 @@ goes into packets and wake-ups at this shape.
 | --- | --- |
 | The median is 1.5 times the model's. | A request waits 0.8 ms to be read and about 2 ms to be sent at each crossing of the owner. A write also waits for the third copy, where the model takes two. |
 | A starved compute machine makes its ranges' writes late, and the planner relieves few such machines. | On slow hosts eight owners had 17% to 54% of their writes late, and refused some for their `backlog`. |
-| CPU is five times the limit. | A memory node has about 7,000 wake-ups a second for 140,000 writes and lookups. A store that holds only ten seconds of its writes also flushes every replica about once a second. |
+| CPU is five times the limit. | A memory node has about 7,000 wake-ups a second. A store that holds only ten seconds of its writes also flushes every replica about once a second. |
 | Proxies carry the load, but not in time. | Deep pipelines had a median of 55 ms. A batch of 12 commands took 37 to 66 ms, so no pool has carried the load. A proxy's frames held under four items. |
