@@ -11,7 +11,7 @@ If both went back in time, the old range could have lived again beside the one t
 ## The fix
 
 The notes of a range without copies stay until every node's mark in etcd covers the journal that it had when the copies were seen to be gone. The regular marks do that within about two seconds, so it costs no call.
-The audit now credits any mark of a node to a copy that it has buried, up to what that copy held. It had counted only the marks that an owner asked for.
+The audit now credits any mark of a node to a copy that it has buried, up to what owners had counted on it for, which was durable. It had counted only the marks that an owner asked for.
 
 ## Wrong guesses
 
@@ -21,3 +21,6 @@ The audit now credits any mark of a node to a copy that it has buried, up to wha
 ## What is left
 
 A drain does not wait for the notes of a range without copies. So a witness that is drained and wiped within those two seconds takes its note along.
+
+The simulator covers this rule thinly. Its random runs leave no regular marks, so such notes mostly just stay there, and freeing a note starts no audit by itself.
+With the wait for marks removed, the two seeds took another course and passed. So only `SpentNotesTest` shows that the wait is there.

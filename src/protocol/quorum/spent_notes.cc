@@ -74,6 +74,9 @@ SpentNotes::ByNode SpentNotes::Find(
     }
   }
   passed_ = std::move(passed);
+  // A copy that has come back must be buried, and marked, anew.
+  std::erase_if(buried_.notes,
+                [&](const auto& entry) { return !buried.notes.contains(entry.first); });
   if (!awaits_marks) buried_ = std::move(buried);
   return spent;
 }

@@ -62,7 +62,8 @@ Task Auditor::WatchMark(size_t memory, RangeId id, bool covers_run) {
   };
 }
 
-// Nobody asks for a mark of a buried copy, but any mark of its node covers what it had held.
+// Nobody asks for a mark of a buried copy, but a later mark of its node covers what it held
+// durably.
 void Auditor::CreditRegularMarks(Range& range) {
   for (size_t memory = 0; range.joined_away && memory < range.copies.size(); ++memory) {
     Copy& copy = range.copies[memory];
@@ -279,7 +280,8 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
   }
   copy.freed = true;
   if (range.joined_away) {
-    copy.unmarked_burial = {NodeAt(memory).service()->journal_durable_end(), before.history.rank()};
+    copy.unmarked_burial = {NodeAt(memory).service()->journal_durable_end(),
+                            range.committed.RankAt(copy.counted)};
   }
   copy.owed = std::max(copy.owed, std::exchange(copy.counted, 0));
   now.buried ? Announce(Phase::kBuried, range, compute, memory)

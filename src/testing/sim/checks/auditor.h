@@ -37,7 +37,7 @@ class Auditor {
     Position counted = 0;  // Owners have counted on it for this much of the committed log.
     log::Rank marked;      // What etcd's mark covers.
     Position owed = 0;     // It must not vote with less.
-    // Of a buried copy: its node's durable journal, and its log, just before.
+    // Of a buried copy: its node's durable journal, and how far owners had counted on its log.
     std::optional<std::pair<uint64_t, log::Rank>> unmarked_burial;
     // What had committed when it was first fenced since its node started, unless it has voted since
     // then. It must not leave quarantine with less.
