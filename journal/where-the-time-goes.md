@@ -166,6 +166,10 @@ On the same machines the redesign misses a quarter to a fifth as many writes as 
 **It saves almost no CPU here: 21 µs against 22.** The fall from 28 to 19 across the earlier tables was mostly a change of machines, since the first cluster had older processors. Two lanes take more than 0.4.1's one, and what batches save on one machine
 probably goes into packets and wake-ups at this shape.
 
+## Which waits make the tail
+
+The questions: how long does a machine stay slow, and so could a planner avoid it? And what do the third copy, the length of a period and a lane's sleeping each add to the tail? One machine has neither a tunnel nor a host that stalls it.
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
