@@ -51,7 +51,9 @@ class Driver {
   };
 
   Driver(Client& store, const Shape& shape, Listener& listener)
-      : store_(store), listener_(listener), values_(shape.value_size, shape.value_size_max) {}
+      : store_(store),
+        listener_(listener),
+        values_(shape.value_size, shape.value_size_max, shape.json_values) {}
 
   void Issue(const Request& request);
   // Polls the store, and deals with every answer that came.

@@ -37,6 +37,7 @@ Settings ReadSettings(const Json& json) {
                     .ungrouped = json.at("ungrouped"),
                     .value_size = json.at("value_size"),
                     .value_size_max = json.at("value_size_max"),
+                    .json_values = json.value("json_values", false),
                     .connections = json.at("connections"),
                     .pipeline = json.at("pipeline"),
                     .batch = json.value("batch", 0U)};

@@ -119,6 +119,7 @@ Json SettingsJson(const Settings& settings) {
           {"ungrouped", shape.ungrouped},
           {"value_size", shape.value_size},
           {"value_size_max", shape.value_size_max},
+          {"json_values", shape.json_values},
           {"connections", shape.connections},
           {"pipeline", shape.pipeline},
           {"batch", shape.batch},

@@ -22,9 +22,10 @@ struct Shape {
   bool ungrouped = false;  // No braces in keys, so that a range may split inside a trip.
 
   bool expiring = false;  // New keys get a time to live, and so need no delete.
-                          // Sizes between the two are spread evenly on a logarithmic scale.
+  // Sizes between the two are spread evenly on a logarithmic scale.
   size_t value_size = 300;
   size_t value_size_max = 300;
+  bool json_values = false;  // Trip events instead of random bytes.
 
   // Shares of SETs. The rest overwrite the status of a recent trip.
   double new_share = 0.5;
