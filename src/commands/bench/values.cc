@@ -52,8 +52,7 @@ char* PutEvent(char* out, Version id, Random& random) {
                  draw(90)});
   put(FMT_COMPILE(R"("service_level":"{}","fare":{{"amount":{}.{:02},"currency":"{}",)"),
       std::tuple{pick(kProducts), draw(80), draw(100), city.currency});
-  put(FMT_COMPILE(R"("surge":1.{}}},"payment_method":"{}"}})"),
-      std::tuple{draw(10), pick(kPayments)});
+  put(FMT_COMPILE(R"("surge":1.{}}},"payment":"{}"}})"), std::tuple{draw(10), pick(kPayments)});
   return out;
 }
 
