@@ -82,8 +82,7 @@ class Simulation {
     for (const auto& node : cluster_.computes) planner_.StartCompute(*node);
     if (!settings_.faults_while_founding) AwaitFounding();
     if (settings_.has_feed_reader) {
-      feed_reader_.emplace(network_, settings_, recorder_.history(),
-                           [this] { return FeedMayExpire(); });
+      feed_reader_.emplace(network_, settings_, recorder_, [this] { return FeedMayExpire(); });
     }
     Storm();
     Heal();

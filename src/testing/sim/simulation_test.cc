@@ -48,6 +48,8 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_sim_feed_comparisons_total",
            "weir_feed_log_written_bytes_total",
            "weir_sim_additions_total",
+           "weir_sim_payments_total",
+           "weir_sim_bounds_failed_total",
            "weir_sim_checks_failed_total",
            "weir_sim_watches_passed_total",
            "weir_sim_healings_without_exile_total",

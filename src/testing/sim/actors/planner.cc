@@ -109,6 +109,9 @@ Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
 
 void Planner::StartCompute(ComputeNode& node, bool with_routes) {
   node.Start();
+  // A real node reads the level before it serves. The other runs let it rise later, as in an
+  // upgrade.
+  if (settings_.wallet_count > 0) node.directory()->RaiseLevel(settings_.level);
   world().After(world().chance().Spread(1us, period()), [this, &node] {
     if (node.directory() == nullptr) return;
     for (const auto& peer : cluster_.memories) {
