@@ -39,7 +39,9 @@ struct Change {
   };
 
   Kind kind = Kind::kPut;
-  bool ends_transaction = true;  // Otherwise the next change belongs to the same one.
+  // Otherwise the next change belongs to the same batch, which is a transaction. But transactions
+  // across groups come in batches of many, and only those may go on in the next page.
+  bool ends_transaction = true;
   std::string_view key;
   std::string_view value;
   std::string_view end;       // Exclusive. If it is empty, it is unbounded.

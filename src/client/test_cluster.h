@@ -409,6 +409,7 @@ class TestCluster {
       range.floor = std::max(range.floor, own_floor);
       range.logged.insert(write.number);
       for (const Operation& step : steps) {
+        if (!wire::Writes(step)) continue;
         data[std::string(step.key)] = applied.emplace_back(step.key, step.value).second;
         if (step.kind == Operation::Kind::kErase) data.erase(std::string(step.key));
       }
