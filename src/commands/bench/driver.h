@@ -33,6 +33,8 @@ struct WrongAnswers {
   SharedNumber count;
   std::vector<std::string> examples;
 
+  // An empty problem is none.
+  void Note(Kind kind, std::string_view key, std::string_view problem);
   void Merge(const WrongAnswers& other);
 };
 
@@ -109,7 +111,6 @@ class Driver {
 
   void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,
                const Value& value);
-  void Report(Kind kind, std::string_view key, std::string_view problem);
 
   Client& store_;
   Listener& listener_;

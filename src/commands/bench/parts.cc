@@ -82,6 +82,7 @@ Tally ReadTally(const Json& json) {
     tally.timeline.push_back(ReadSecond(timeline, index));
   }
   tally.written_bytes = json.at("user_bytes");
+  tally.declined = json.value("declined", uint64_t{0});
   tally.worst_stall = ToDuration(json.at("worst_stall_ms"), 1ms);
   tally.first_failure = json.at("first_failure");
   return tally;
