@@ -62,7 +62,8 @@ def main() -> None:
     parser.add_argument("--shapes", nargs="+", choices=RATES, default=list(RATES))
     parser.add_argument("--interfaces", nargs="+", choices=["client", "resp"],
                         default=["client", "resp"])
-    parser.add_argument("--loops", nargs="+", choices=["peak", "steady"], default=["peak", "steady"])
+    parser.add_argument("--loops", nargs="+", choices=["peak", "steady"],
+                        default=["peak", "steady"])
     parser.add_argument("--accounts", type=int, default=1_000_000)
     parser.add_argument("--ranges", type=int, default=24)
     parser.add_argument("--seconds", type=int, default=8, help="of each load")
@@ -87,7 +88,8 @@ def main() -> None:
             options["closed_loop"] = True
         else:
             options["rate"] = round(RATES[shape] * flags.scale)
-        show(f"{shape} {interface} {loop}", bench(flags, flags.freeze and loop == "steady", **options))
+        result = bench(flags, flags.freeze and loop == "steady", **options)
+        show(f"{shape} {interface} {loop}", result)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Checks what the bank's clients saw: money is conserved, floors are kept, and one order explains it.
+"""Checks that the bank conserves money and keeps its floors, and that one order explains all reads.
 
 A state is the set of transfers that have been applied, as a bit mask.
 """
@@ -33,7 +33,8 @@ class _Timeline:
     def __init__(self, events: Iterable[tuple[float, int]]) -> None:
         ordered = sorted(events)
         self._times = [time for time, _ in ordered]
-        self._masks = [0, *itertools.accumulate((1 << bit for _, bit in ordered), operator.or_)]
+        bits = (1 << bit for _, bit in ordered)
+        self._masks: list[int] = [0, *itertools.accumulate(bits, operator.or_)]
 
     def before(self, time: float) -> int:
         return self._masks[bisect_left(self._times, time)]

@@ -69,7 +69,8 @@ class Faults:
 
     def prepare(self) -> None:
         """Runs before the clients start."""
-        for words in spreading("", self._names("compute"), Bank.AREAS if self.SHAPE.has_bank else ()):
+        areas = Bank.AREAS if self.SHAPE.has_bank else ()
+        for words in spreading("", self._names("compute"), areas):
             self._cluster.run(*words)
 
     def warm_up(self, range_count: int) -> None:

@@ -31,6 +31,7 @@ class Transfers(Partitions, Crashes):
         return self._range(self._chance.choice(Bank.AREAS))
 
     def _admin_commands(self) -> list[tuple[str, ...]]:
-        keys = [f"{self._chance.choice(Bank.AREAS)}/{{{self._chance.choice('12j')}" for _ in range(5)]
+        keys = [f"{self._chance.choice(Bank.AREAS)}/{{{self._chance.choice('12j')}"
+                for _ in range(5)]
         return [words for key in keys
                 for words in [("split", key), ("move", key, self._any("compute"))]]
