@@ -74,6 +74,8 @@ class KeyUses {
    public:
     // Another lane may have served the keys until `time`, as was worked out at `now`.
     void NoteOtherOwner(Instant time, Instant now);
+    // Of any key, at any owner.
+    Instant used_at() const { return any_.LastNotBy(kNobody); }
 
    private:
     friend KeyUses;

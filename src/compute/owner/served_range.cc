@@ -58,7 +58,9 @@ ServedRange::ServedRange(Lane& lane, LaneQueues& queues, Replicator::Listener& l
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
       start_watch_(lane, log_, listener),
-      load_(lane.loop, lane.load_watch) {}
+      load_(lane.loop, lane.load_watch) {
+  log_.set_past(uses_.past());
+}
 
 // A stamp that a client got from a deposed owner is never ahead, but this lane may be the deposed
 // one.

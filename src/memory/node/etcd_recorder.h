@@ -111,7 +111,7 @@ class EtcdRecorder {
   absl::Status ReadAndReplace();
   absl::Status NoticeSetback(int64_t revision, const control::Etcd::Entry& mark);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const control::JournalMark& mark);
-  void ReadAddresses();
+  absl::Status ReadAddresses();
 
   std::mutex etcd_mutex_;  // After Start(). Also for `mark_`, `end_moved_` and `confirmed_`.
   control::Etcd etcd_;

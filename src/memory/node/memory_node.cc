@@ -218,7 +218,7 @@ class MemoryNode final : public Node {
     lease_monitor_.emplace(
         lease_loop_, service_->replica_sets(),
         [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
-        [this] { return folders_.level(); });
+        [this] { return folders_.level(); }, environment_->memory_nodes);
     return absl::OkStatus();
   }
 

@@ -48,11 +48,12 @@ bool LeaseMonitor::Session::OnFrame(std::string_view frame) {
 }
 
 LeaseMonitor::LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets,
-                           VisitReplicas visit_replicas, Level level)
+                           VisitReplicas visit_replicas, Level level, MemoryNodes memory_nodes)
     : loop_(loop),
       replica_sets_(replica_sets),
       visit_replicas_(std::move(visit_replicas)),
       level_(std::move(level)),
+      memory_nodes_(std::move(memory_nodes)),
       survey_timer_(loop, [this] { Survey(); }) {}
 
 void LeaseMonitor::Accept(std::unique_ptr<io::Stream> stream) {
@@ -94,6 +95,8 @@ std::vector<wire::FreedSet> LeaseMonitor::FreedSets() {
     const Instant at = freed_at_[version] = known.contains(version) ? known.at(version) : now;
     sets.push_back({members, static_cast<uint64_t>((now - at).count())});
   }
+  // A copy that is forgotten may have gone to any nodes.
+  for (const auto& [node, address] : memory_nodes_()) sets.front().members.push_back(node);
   return sets;
 }
 

@@ -104,7 +104,7 @@ class Leases : public testing::Test {
               }
             }
           },
-          [this] { return level_; });
+          [this] { return level_; }, [] { return std::map<std::string, std::string>(); });
       for (const Compute& compute : computes_) {
         loop_.listeners[compute.name + memory] = [&](auto stream) {
           lease_monitor.Accept(

@@ -26,6 +26,7 @@ bool Fits(uint64_t offset, uint64_t size, size_t limit) {
 // A verb with its arguments.
 struct Request {
   Verb verb = {};
+  uint32_t age_ms = 0;
   Fixed64 handle;
   uint64_t offset = 0;
   uint64_t size = 0;
@@ -35,7 +36,9 @@ struct Request {
 };
 
 bool Parse(Reader& batch, Request& request) {
-  if (!batch(request.verb, request.handle)) return false;
+  if (!batch(request.verb)) return false;
+  if (request.verb == Verb{kBackdateCode} && !batch(request.age_ms, request.verb)) return false;
+  if (!batch(request.handle)) return false;
   switch (request.verb) {
     case Verb::kRead:
       return batch(request.offset, request.size);
@@ -89,6 +92,7 @@ class Execution {
   }
 
   void RunVerb(const Request& request) {
+    used_at_ = now_ - request.age_ms * 1ms;
     switch (request.verb) {
       case Verb::kRead:
         return Read(request.handle, request.offset, request.size);
@@ -152,7 +156,7 @@ class Execution {
   void Access(Handle handle, Body verb) {
     bool in_bounds = false;
     const auto use = [&](Region& region) {
-      region.used_at = std::max(region.used_at, now_);
+      region.used_at = std::max(region.used_at, used_at_);
       in_bounds = verb(region);
     };
     if (!regions_.Access(handle, use)) {
@@ -165,6 +169,7 @@ class Execution {
   Regions& regions_;
   Reader batch_;
   const Instant now_;
+  Instant used_at_;  // As the present verb has it.
   Buffer& results_;
   size_t verb_count_ = 0;
   size_t executed_count_ = 0;

@@ -37,6 +37,7 @@ class ReplicaSets {
     return sets;
   }
   // The last sets of the latest copies that have gone, each with the version at which one last did.
+  // The empty set stands for all that are forgotten, by the node's start or for lack of room.
   std::map<Members, uint64_t> Freed() const {
     const std::lock_guard lock(mutex_);
     return freed_;
@@ -48,13 +49,16 @@ class ReplicaSets {
   void NoteFreed(const Members& members) {
     freed_[members] = ++version_;
     if (freed_.size() <= kFreedCountMax) return;
-    freed_.erase(std::ranges::min_element(freed_, {}, [](const auto& set) { return set.second; }));
+    const auto oldest = std::ranges::min_element(std::next(freed_.begin()), freed_.end(), {},
+                                                 [](const auto& set) { return set.second; });
+    freed_.begin()->second = oldest->second;
+    freed_.erase(oldest);
   }
 
   std::atomic<uint64_t> version_ = 1;
   mutable std::mutex mutex_;
   std::map<Members, size_t> copy_counts_;
-  std::map<Members, uint64_t> freed_;
+  std::map<Members, uint64_t> freed_ = {{Members(), 1}};
 };
 
 }  // namespace weir

@@ -135,13 +135,14 @@ std::string ReplyFrames() {
   return wiretap.Heard();
 }
 
-std::string Verbs() {
+std::string Verbs(Duration age = 0ns) {
   struct Deaf final : pool::QueuePair::Listener {
     void OnCompletion(const pool::Completion& /*completion*/) override {}
     void OnBroken() override {}
   } listener;
   Wiretap wiretap;
   const auto verbs = pool::ConnectQueuePair(wiretap.loop, {"tap"}, listener);
+  verbs->Backdate(age);
   verbs->Read(1, 2, 3, {});
   verbs->Write(4, 5, "bytes", {});
   verbs->CompareAndSwap(6, 7, 8, 9, {});
@@ -157,6 +158,7 @@ Lines Samples() {
   samples["calls"].Append(CallFrames());
   samples["replies"].Append(ReplyFrames());
   samples["verbs"].Append(Verbs());
+  samples["backdated verbs"].Append(Verbs(300ms));
   wire::EncodeOperation(samples["plain step"], {Operation::Kind::kPut, "key", "value"});
   wire::EncodeOperation(
       samples["full step"],

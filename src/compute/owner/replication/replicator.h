@@ -58,6 +58,9 @@ class Replicator {
   // Appends the start record.
   Replicator(Lane& lane, Listener& listener, Adoption adoption);
 
+  // Tells it the range's uses, which it passes on to the replicas for later owners.
+  void set_past(const KeyUses::Past& past) { past_ = &past; }
+
   // At least the size of a record that holds just such a write.
   static size_t SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes);
   void AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations);
@@ -150,6 +153,12 @@ class Replicator {
   // For followers and witnesses.
   Position HeldByQuorumWithout(const std::string& node) const;
   bool IsConfirmed(uint64_t round) const;
+  // For so long at least, no request has come, by any node's clock. 0 if it is too short to matter.
+  Duration UnusedFor() const {
+    if (past_ == nullptr || past_->used_at() > lane_.loop.now() - 5ms) return 0ns;
+    const Duration age = lane_.loop.now() - past_->used_at();
+    return age - age / 1000;
+  }
   const log::History& history() const { return state_.history; }
   const LogWindow& window() const { return window_; }
   Duration age() const { return lane_.loop.now() - began_; }
@@ -217,6 +226,7 @@ class Replicator {
   bool wants_marks_ = false;
   Lane& lane_;
   Listener& listener_;
+  const KeyUses::Past* past_ = nullptr;
   log::RangeState
       state_;  // At the end of the log, with the writes of the open record in its retry table.
   LogWindow window_;

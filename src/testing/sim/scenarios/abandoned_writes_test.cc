@@ -14,11 +14,11 @@ constexpr size_t kMemoryCount = 5;
 class Stage {
  public:
   // The proxy's own lease is short in any case.
-  explicit Stage(Duration lease_timeout = 20ms)
+  explicit Stage(Duration lease_timeout = 20ms, size_t memory_count = kMemoryCount)
       : scene_(Settings{
             .compute_count = 2,
             .compute_lanes = 1,
-            .memory_count = kMemoryCount,
+            .memory_count = memory_count,
             .memory_lanes = 1,
             .lease_timeout = lease_timeout,
             .owner = {.ack_disk = true},
@@ -171,6 +171,23 @@ class Stage {
     scene_.Pass(end - scene_.now() + 1s);
   }
 
+  // To the second set, which the witness goes on missing. The first set then starts again.
+  void MoveWhollyUnseen(bool wipes_old_nodes) {
+    for (size_t index = 0; index < 6; ++index) {
+      scene_.CutOff(scene_.compute(1), scene_.memory(index), index < 3 ? 6s : 1min);
+      scene_.CutOff(scene_.memory(index), scene_.compute(1), index < 3 ? 6s : 1min);
+    }
+    scene_.MoveToSecondSet(1);
+    for (const size_t index : {0, 1, 2}) {
+      ASSERT_FALSE(scene_.Holds(index, 1));
+      scene_.memory(index).Kill();
+      if (wipes_old_nodes) scene_.memory(index).ReplaceDisks(scene_.memory(index).EmptyDisks());
+      scene_.memory(index).Start();
+    }
+    network_.Reset(scene_.compute(1).host(), /*odds=*/1);
+    scene_.Pass(4s);
+  }
+
   void AbandonAWrite() {
     Send("started");
     scene_.Pass(kLength);
@@ -318,6 +335,16 @@ TEST_F(AbandonedWrites, NorOnOneThatHasMovedSinceItsCopiesReturned) {
   stage.Pass(2s);
   stage.ChangeReplicas({"memory-0", "memory-3", "memory-4"});
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+}
+
+TEST_F(AbandonedWrites, NorOnOneThatHasLeftNodesThatHaveForgottenIt) {
+  for (const bool wipes_old_nodes : {false, true}) {
+    Stage stage(20ms, /*memory_count=*/6);
+    stage.MoveWhollyUnseen(wipes_old_nodes);
+    stage.HoldTheClientsBytes();
+    stage.Pass(kLength);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+  }
 }
 
 TEST_F(AbandonedWrites, ARangeThatHasMovedBackInReachSoonTakesNewWrites) {

@@ -136,7 +136,7 @@ void MemoryNode::Start() {
   lease_monitor_.emplace(
       *lease_loop, service_->replica_sets(),
       [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
-      [this] { return level_; });
+      [this] { return level_; }, environment.memory_nodes);
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
     if (endpoint.service == io::Service::kLease) {
       return {lease_loop, [this](auto stream) { lease_monitor_->Accept(std::move(stream)); }};
