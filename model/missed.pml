@@ -53,6 +53,7 @@ inline begin() {
   is_behind = w != closed;
 #ifdef BLIND_RENEWAL
   missed_at = (cut && calls -> now : NEVER);
+  whole_at = now;
 #else
   missed_at = (cut && calls -> MAX(MIN(missed_at, MIN(contact_at, whole_at)), informed_at) : NEVER);
 #endif
