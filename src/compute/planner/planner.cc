@@ -550,8 +550,8 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
     const bool movable =
         !home && CanMove(look, view) &&
         (look.IsDrained(view.route.owner) ||
-         (view.served->learner.empty() && look.now >= pace.moved_at + kTimeBetweenMoves &&
-          !look.state.IsAssigned(view.bounds())));
+         (view.served->learner.empty() && !look.state.IsAssigned(view.bounds()) &&
+          (look.IsClosed(view.route.owner) || look.now >= pace.moved_at + kTimeBetweenMoves)));
     const double load = spread != nullptr ? range_count * spread->PartIn(view.bounds())
                         : traffic_.informed()
                             ? idle_weight + range_count * traffic_.share(view.id())

@@ -9,8 +9,9 @@ namespace weir::control {
 // a crowded host. A few such nodes have nearly all of a cluster's late writes, so they are shunned:
 // they get no ranges while the rest can carry the load.
 //
-// Each change scatters ranges, and a node without ranges looks quicker than it is. So one returns
-// only after minutes, or sooner if it is needed or a slower one needs its place.
+// Such a spell lasts some seconds, so a node is shunned within one. It then stays empty for
+// minutes, and takes the place of the next slow node if it is well again. That exchange keeps the
+// ranges together, and adds to no other node's load. See journal/slow-spells.md.
 class SlowNodes {
  public:
   // `has_headroom` says that most lanes keep up with their input.
@@ -20,8 +21,8 @@ class SlowNodes {
  private:
   // The figures are smoothed.
   struct Node {
-    double round_trip_ms = 0;  // As of when it last had requests.
-    double survey_ms = 0;
+    // Without ranges it looks quicker than it is, so this then only drifts to its surveys' delay.
+    double round_trip_ms = 0;
     double busy_share = 0;  // Of its busiest lane.
     bool in_use = false;
     std::optional<Instant> shunned_at;

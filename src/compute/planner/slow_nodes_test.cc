@@ -40,9 +40,7 @@ struct SlowNodesTest : testing::Test {
 
 TEST_F(SlowNodesTest, ASlowNodeIsEmptiedAndReturnsMinutesAfterItsRecovery) {
   trial.distances["c1"] = 45ms;
-  Serve(3s);
-  EXPECT_EQ(trial.take_count, 0) << "it may be a short spell";
-  Serve(5s);
+  Serve(1s);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
   trial.distances["c1"] = 3ms;
   Serve(4min);
@@ -59,7 +57,7 @@ TEST_F(SlowNodesTest, OneThatStaysSlowStaysEmpty) {
 
 TEST_F(SlowNodesTest, NothingMovesForOneStallOrWhereAllAreSlow) {
   trial.distances["c1"] = 200ms;
-  Serve(600ms);
+  Serve(400ms);
   SetAll(trial.distances, 20ms);
   Serve(30s);
   EXPECT_EQ(trial.take_count, 0);
@@ -71,16 +69,49 @@ TEST_F(SlowNodesTest, OneWhoseWritesAreStillInTimeKeepsItsRanges) {
   EXPECT_EQ(trial.take_count, 0);
 }
 
-TEST_F(SlowNodesTest, OnlyATenthAreEmptiedAndARecoveredOneYieldsItsPlace) {
-  trial.distances["c1"] = trial.distances["c2"] = 45ms;
-  trial.distances["c3"] = 30ms;
+TEST_F(SlowNodesTest, OnlyASixthAreEmptiedAndARecoveredOneYieldsItsPlace) {
+  trial.distances["c1"] = trial.distances["c2"] = trial.distances["c3"] = 45ms;
+  Serve(5s);
+  trial.distances["c4"] = 30ms;
   Serve(1min);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2"));
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3"));
   trial.distances["c1"] = 3ms;
-  Serve(45s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2")) << "each change scatters ranges";
+  Serve(5s);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3")) << "its spell may go on";
+  Serve(15s);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3", "c4"));
+}
+
+TEST_F(SlowNodesTest, ARecoveredNodeTakesAllRangesOfTheNextSlowOneAndNoOthers) {
+  trial.distances["c1"] = 45ms;
+  Serve(5s);
+  trial.distances["c1"] = 3ms;
   Serve(30s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3"));
+  std::map<std::string, std::string> expected;
+  for (const auto& [start, range] : trial.ranges) {
+    expected[start] = range.route.owner.node == "c2" ? "c1" : range.route.owner.node;
+  }
+  trial.distances["c2"] = 45ms;
+  Serve(1s);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c2"));
+  Serve(10s);
+  for (const auto& [start, range] : trial.ranges) {
+    EXPECT_EQ(range.route.owner.node, expected[start]) << start;
+  }
+}
+
+// Their memory nodes may be the cause.
+TEST_F(SlowNodesTest, RangesThatMakeEveryOwnerSlowMoveSeldom) {
+  const std::string key = trial.ranges.begin()->first;
+  size_t change_count = 0;
+  for (const Instant end = trial.now + 2min; trial.now < end;) {
+    const std::string owner = trial.At(key).route.owner.node;
+    SetAll(trial.distances, 5ms);
+    trial.distances[owner] = 45ms;
+    Serve(kLookPause);
+    change_count += trial.At(key).route.owner.node != owner;
+  }
+  EXPECT_LE(change_count, 60);
 }
 
 TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
