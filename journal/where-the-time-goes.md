@@ -170,6 +170,8 @@ probably goes into packets and wake-ups at this shape.
 
 The questions: how long does a machine stay slow, and so could a planner avoid it? And what do the third copy, the length of a period and a lane's sleeping each add to the tail? One machine has neither a tunnel nor a host that stalls it.
 
+The next questions: does relieving a slow machine within a second gain what a replay of that trace says? With fewer witnesses, are earlier notes or shorter periods now worth their packets? And is one lane better than two?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
