@@ -116,6 +116,11 @@ void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view de
   if (code == Code::kElsewhere) locator_.Refused(pending_call.key_, *pending_call.link_, detail);
   if (code == Code::kLost || code == Code::kUncertain) pending_call.OnUncertain();
   if (code == Code::kBusy) pending_call.link_->line().OnBusy();
+  if (code == Code::kRetry && !detail.empty()) {
+    pending_call.put_off_for_ = std::make_unique<std::string>(detail);
+  } else if (code == Code::kElsewhere || !rpc::IsReply(code)) {
+    pending_call.put_off_for_ = nullptr;
+  }
   const bool at_once =
       pending_call.failure_count_ == 0 && code != Code::kRetry && code != Code::kBusy;
   if (pending_call.failure_count_ < UINT8_MAX) ++pending_call.failure_count_;
@@ -228,15 +233,20 @@ void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_
 }
 
 void Dispatcher::Review(PendingCall& pending_call) {
+  const auto reason_or = [&](std::string otherwise) {
+    return pending_call.put_off_for_ ? *pending_call.put_off_for_ : otherwise;
+  };
   if (pending_call.unanswered_) {
+    // An owner that has named its obstacle is probably still waiting for that.
+    const std::string silence = fmt::format("{} did not answer", pending_call.link_->address());
     return GiveUp(pending_call, Code::kRetry,
-                  fmt::format("{} did not answer", pending_call.link_->address()));
+                  pending_call.link_->suspect() ? silence : reason_or(silence));
   }
   const Duration age = clock_ - pending_call.started_;
   Path& path = locator_.PathOf(pending_call.key_);
   if (age >= pending_call.patience_.waiting) {
     if (path.open())
-      return GiveUp(pending_call, Code::kRetry, "the key's owner kept putting it off");
+      return GiveUp(pending_call, Code::kRetry, reason_or("the key's owner kept putting it off"));
     return GiveUp(pending_call, Code::kRetry,
                   fmt::format("found no owner for the key: {}", locator_.obstacle()));
   }

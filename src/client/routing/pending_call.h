@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <list>
+#include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -113,6 +115,7 @@ class PendingCall {
   Instant not_before_;
   Link* link_ = nullptr;  // Of the last attempt.
   Frame* frame_ = nullptr;
+  std::unique_ptr<std::string> put_off_for_;  // The last reason that the owner gave, if any.
 };
 
 }  // namespace weir::client

@@ -131,7 +131,12 @@ void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass p
        writes_.keys().recent_keys().MayHaveChanged(hash, request.at.position))) {
     return lane_.replies.Fail(to, Code::kExpired, "the key may have changed");
   }
-  if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
+  Position at = request.at.position;
+  if (log_.state().secondary.follows() && request.at == wire::kLatest) [[unlikely]] {
+    at = ShownPosition(log_);
+    if (at == kHidden) return lane_.replies.Fail(to, Code::kRetry, kWhyHidden);
+  }
+  if (at != 0) log_.KeepReadable(at);
   Reads<wire::Lookup>::Recipient recipient = to;
   if (request.unchanged) {
     if (time_.has_deadlines() || log_.state().time != 0) recipient = CheckingUnexpired(to);
@@ -140,7 +145,7 @@ void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass p
   }
   queues_.lookups.Start(
       log_,
-      {.point = {.at = request.at.position},
+      {.point = {.at = at},
        .key = request.key,
        .presence_only = request.presence_only,
        .slack = writes_.SlackOf(hash)},
@@ -157,7 +162,11 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
-  if (latest) {
+  if (latest && request.as_loaded.value) reply.at.position = log_.commit();
+  if (latest && reply.at.position == kHidden)
+    return lane_.server.Fail(to, Code::kRetry, kWhyHidden);
+  const bool at_commit = latest && reply.at.position == log_.commit();
+  if (at_commit) {
     // Most scans end with their first page, and need not make flushes keep old versions.
     log_.floor().BeginRead(reply.at.position);
   } else if (request.snapshot == 0) {
@@ -174,9 +183,9 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   const bool checks_time = latest && pass == Pass::kFirst && time_.AnyMayHavePassed();
   queues_.scans.Start(
       log_, read, confirm,
-      [this, &server = lane_.server, to, request, part, reply, latest,
+      [this, &server = lane_.server, to, request, part, reply, latest, at_commit,
        checks_time](const auto& result) mutable {
-        if (latest) log_.floor().EndRead(reply.at.position);
+        if (at_commit) log_.floor().EndRead(reply.at.position);
         if (!result.ok()) return server.Fail(to, result.code, result.body);
         if (checks_time) {
           const std::optional<UnixMs> first = FirstDeadline(result.reply, request.limit);
@@ -227,6 +236,8 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
                            ServingAgain(to, request, log_.range().bounds));
   }
   wire::Hold::Reply reply{stamp(), route()};
+  if (!request.route_only && reply.at.position == kHidden)
+    return lane_.server.Fail(to, Code::kRetry, kWhyHidden);
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
   reply.times = time_.TimesAtCommit(request.stop);
@@ -252,7 +263,8 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
   if (!Covers(pin, request.interval.Intersect(log_.range().bounds))) {
     if (RefuseIfForeign(to, request.at)) return;
     if (pin != nullptr || request.at == wire::kLatest ||
-        request.at.position < log_.floor().highest() ||
+        (request.at.position < log_.floor().highest() &&
+         request.at.position != PinnedPosition(log_)) ||
         log_.floor().ended_pins().MayHaveEnded(request.snapshot, request.at)) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
@@ -365,7 +377,8 @@ wire::OwnedRange ServedRange::Report() const {
                           .level = log_.state().level,
                           .time_lead_ms = time_.GuessLead(),
                           .time_lag_ms = time_.GuessLag(),
-                          .blocking_snapshot = pins_.Blocking()};
+                          .blocking_snapshot = pins_.Blocking(),
+                          .phase = {log_.state().secondary.phase}};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());

@@ -9,6 +9,8 @@
 #include "compute/owner/replication/reconfigurer.h"
 #include "compute/owner/replication/start_watch.h"
 #include "compute/owner/scrub/comparer.h"
+#include "compute/owner/secondary/secondary_range.h"
+#include "compute/owner/secondary/shown.h"
 #include "compute/owner/writes/writes.h"
 
 namespace weir::owner {
@@ -73,12 +75,13 @@ class ServedRange {
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
   RangeFeed& feed() { return feed_; }
+  SecondaryRange& secondary() { return secondary_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
   uint64_t request_count() const { return load_.writes() + load_.reads(); }
 
  private:
-  wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }
+  wire::Stamp stamp() const { return {log_.epoch(), ShownPosition(log_)}; }
   template <class To>
   bool RefuseIfForeign(To to, wire::Stamp at);
   template <class Message>
@@ -105,6 +108,7 @@ class ServedRange {
   LoadMeter load_;
   Comparer comparer_{lane_, log_};
   RangeFeed feed_{lane_, log_};
+  SecondaryRange secondary_{lane_, log_, time_, writes_, load_};
 };
 
 }  // namespace weir::owner

@@ -82,6 +82,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<WithShortLists<wire::WriteBatch>, wire::GetBatch>(rpc::Audience::kAll);
     Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
     Offer<wire::PreparePurge, wire::RecallCommit>(rpc::Audience::kTrusted);
+    Offer<wire::EnterPhase, wire::LoadRows>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
@@ -493,9 +494,26 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       lane_.server.Fail(to, Code::kInvalid, "the call of the feed is malformed");
       return nullptr;
     }
-    return RefuseIfLong(to, request.interval) || RefuseIfLong(to, key, kBoundSizeMax)
-               ? nullptr
-               : Locate(to, request, {key});
+    if (RefuseIfLong(to, request.interval) || RefuseIfLong(to, key, kBoundSizeMax)) return nullptr;
+    ServedRange* range = Locate(to, request, {key});
+    if (range == nullptr || !range->log().state().secondary.follows()) return range;
+    lane_.server.Fail(to, Code::kInvalid, "a secondary has no change feed until it is promoted");
+    return nullptr;
+  }
+
+  void Handle(Requester to, const wire::EnterPhase& request) {
+    if (RefuseIfLong(to, request.key) || RefuseIfLong(to, request.loaded.value_or(Bounds{})))
+      return;
+    if (ServedRange* range = Locate(to, request, {request.key}))
+      range->secondary().Serve(to, request);
+  }
+
+  void Handle(Requester to, const wire::LoadRows& request) {
+    if (request.interval.empty() || request.rows.size() > wire::LoadRows::kRowsSizeMax)
+      return lane_.server.Fail(to, Code::kInvalid, "the load is empty or too large");
+    if (RefuseIfLong(to, request.interval)) return;
+    if (ServedRange* range = Locate(to, request, {request.interval.start}))
+      range->secondary().Serve(to, request);
   }
 
   void Handle(Requester to, const wire::OpenFeed& request) {
@@ -735,7 +753,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       standbys_.NoteRequestCount(claim->id(), claim->serving()->request_count());
     }
     for (const auto& [start, claim] : serving_) RaiseLevel(*claim);
-    gauges_.Update(claims_);
+    gauges_.Update(claims_, Duration(lane_.loop.WallTime()) / 1ms);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
   }
 

@@ -84,6 +84,8 @@ struct ClusterStatus {
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
+  // The earliest that a served range is in, of those that are read-only.
+  std::optional<log::Phase> secondary;
   std::vector<NodeStatus> nodes;    // By name.
   std::vector<RangeStatus> ranges;  // In key order.
   std::vector<Problem> problems;    // Those that stop requests come first.

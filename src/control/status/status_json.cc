@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "control/status/secondary.h"
 #include "control/status/status.h"
 
 namespace weir::control {
@@ -79,6 +80,13 @@ std::string FormatJson(const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) value["nodes"].push_back(NodeJson(node));
   for (const RangeStatus& range : status.ranges) value["ranges"].push_back(RangeJson(range));
   for (const BusyRange& range : status.busiest) value["busiest"].push_back(BusyJson(range));
+  value["read_only"] = status.secondary.has_value();
+  if (const std::optional<log::Phase>& phase = status.secondary; phase && phase->follows()) {
+    const std::optional<Duration> lag = SecondaryLag(status);
+    value["secondary"] = {{"primary_id", phase->primary},
+                          {"point", lag ? json(phase->point / 1e3) : json()},
+                          {"lag_s", lag ? json(*lag / 1.0s) : json()}};
+  }
   if (!status.upgrade_step.empty()) value["upgrade_step"] = status.upgrade_step;
   for (const Problem& problem : status.problems) {
     value["problems"].push_back({{"cause", problem.cause}, {"remedy", problem.remedy}});

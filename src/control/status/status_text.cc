@@ -6,6 +6,7 @@
 
 #include "common/base/lists.h"
 #include "common/base/units.h"
+#include "control/status/secondary.h"
 #include "control/status/status.h"
 
 namespace weir::control {
@@ -236,7 +237,7 @@ std::string FormatText(const ClusterStatus& status, Detail detail) {
   if (status.locked_out) return Verdict(status) + '\n' + problems + nodes;
   const std::string upgrade =
       status.upgrade_step.empty() ? "" : '\n' + Wrap("Upgrading:", status.upgrade_step);
-  return Headline(status) + Traffic(status) + problems + upgrade + nodes +
+  return Headline(status) + Traffic(status) + SecondaryLine(status) + problems + upgrade + nodes +
          RangeTable(status.ranges, detail) + BusyTable(status.busiest, detail);
 }
 

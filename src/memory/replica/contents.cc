@@ -264,6 +264,7 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   state.deadline_min = last.deadline_min;
   state.deadline_max = last.deadline_max;
   state.deadlines = last.deadlines;
+  state.secondary = last.secondary.Recovered();
   return Contents(std::move(state), std::move(tree));
 }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr uint8_t kErasedFlag = 1;
 constexpr uint8_t kSwappingFlag = 2;
 constexpr uint8_t kWitnessesFlag = 4;
+constexpr uint8_t kSecondaryFlag = 64;
 
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   WriteCoder coder;
@@ -51,6 +52,7 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   child.identities.founders = state.identities.latest;
   child.reserved = split.reserved;
   child.erased = false;
+  child.secondary.loaded.clear();
   bounds.end = split.key;
   // Keys that are only given up may belong to a range of any age.
   state.end_epoch = split.child != 0 ? first.epoch : 0;
@@ -176,6 +178,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
       ((flags & kWitnessesFlag) != 0 &&
        (state.level < kWitnessLevel || !reader(state.witnesses))) ||
+      ((flags & kSecondaryFlag) != 0 &&
+       (state.level < kSecondaryLevel || !reader(state.secondary) || !state.secondary.valid())) ||
       (version >= 5 && !reader.done() && !reader(state.feed))) {
     return std::nullopt;
   }
@@ -187,7 +191,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   state.erased = (flags & kErasedFlag) != 0;
   state.swapping = (flags & kSwappingFlag) != 0;
   const bool may_swap = version >= 5 && state.range.replicas.size() == Votes::kSwapSize;
-  if (flags >= 2 * kWitnessesFlag || (state.swapping && !may_swap)) return std::nullopt;
+  if ((flags & ~kSecondaryFlag) >= 2 * kWitnessesFlag || (state.swapping && !may_swap))
+    return std::nullopt;
   state.retries = RetryTable(retries);
   return state;
 }
@@ -203,11 +208,13 @@ Epoch RangeState::SettledEpoch() const {
 
 std::string RangeState::Serialize() const {
   const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0) |
-                        (witnesses.empty() ? 0 : kWitnessesFlag);
+                        (witnesses.empty() ? 0 : kWitnessesFlag) |
+                        (secondary.valid() ? kSecondaryFlag : 0);
   const bool has_spans = level > kFirstLevel && deadlines.has_gaps();
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, flags, level, time, deadline_min, deadline_max) +
          (witnesses.empty() ? "" : Encoded(witnesses)) +
+         (secondary.valid() ? Encoded(secondary) : "") +
          (feed.stream() != 0 || has_spans ? Encoded(feed) : "") +
          (has_spans ? Encoded(deadlines) : "");
 }
@@ -268,6 +275,8 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return ApplyFeed(*this, record.body());
     case Kind::kWitnesses:
       return ApplyWitnesses(*this, record.body());
+    case Kind::kPhase:
+      return level >= kSecondaryLevel && Decode(record.body(), secondary) && secondary.valid();
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

@@ -9,6 +9,7 @@
 #include "protocol/log/history.h"
 #include "protocol/log/identities.h"
 #include "protocol/log/retry_table.h"
+#include "protocol/log/secondary.h"
 #include "protocol/log/witnesses.h"
 #include "protocol/topology/route.h"
 #include "protocol/topology/votes.h"
@@ -41,6 +42,7 @@ struct RangeState {
   // Finer than those bounds. They are stored only above the first level.
   DeadlineSpans deadlines{0, 0};
   std::vector<Witness> witnesses;
+  Secondary secondary;
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);

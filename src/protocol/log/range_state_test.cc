@@ -203,6 +203,22 @@ TEST_F(RangeStateTest, AWitnessKeepsItsPositionUntilItIsRetiredAndGoesToAChild) 
   EXPECT_TRUE(plain.ends_with("\0\3\0\0\0"sv) && state_.Serialize().ends_with("\0\3\0\0\0"sv));
 }
 
+TEST_F(RangeStateTest, APhaseNeedsItsLevelAndGoesToAChildWithoutWhatIsLoaded) {
+  using namespace std::string_view_literals;
+  Secondary secondary;
+  constexpr std::string_view kSample = "\7\2\1p\x64\x6e\1\0\0\1\1a\1c"sv;
+  ASSERT_TRUE(Decode(kSample, secondary));
+  EXPECT_EQ(secondary,
+            (Secondary{{7, Phase::Kind::kLoading, "p", 100, 110, true}, false, {{"a", "c"}}}));
+  EXPECT_FALSE(Append(Kind{24}, secondary));
+  ASSERT_TRUE(Append(Kind::kLevel, Level{kSecondaryLevel}));
+  ASSERT_TRUE(Append(Kind{24}, secondary));
+  EXPECT_TRUE(state_.Serialize().ends_with(std::string("\x40\3\0\0\0"sv) + std::string(kSample)));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  EXPECT_EQ(RangeState::Parse(state_.Serialize())->secondary, secondary);
+  EXPECT_EQ(RangeState::Parse(child_->Serialize())->secondary, Secondary{secondary.phase});
+}
+
 TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
   const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
   ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));

@@ -7,6 +7,7 @@
 
 #include "common/base/level.h"
 #include "common/rpc/code.h"
+#include "protocol/log/secondary.h"
 #include "protocol/topology/route.h"
 
 namespace weir::wire {
@@ -42,6 +43,8 @@ enum class OwnerCall : uint8_t {
   kJoin = 21,
   kConfirm = 22,
   kPreparePurge = 45,
+  kEnterPhase = 46,
+  kLoadRows = 47,
   kRecallCommit = 48,
   kHotKeys = 60,
   kAwaitLoad = 61,
@@ -218,7 +221,9 @@ struct Scan {
   // holds of the interval.
   Fixed64 snapshot;
   ReadingParty party;
-  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party)
+  // Of a secondary: kLatest is what it has loaded so far, and not the point that it shows.
+  Since<14, bool> as_loaded;
+  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party, as_loaded)
 };
 
 // The times by which the keys at a position may be said to have expired: all from `from` up to but
@@ -564,8 +569,10 @@ struct OwnedRange {
   Fixed64 blocking_snapshot;  // The oldest, if it has so many that it refuses more; otherwise 0.
   // The silent last owner for which the take-over waits without limit; empty if there is none.
   Since<13, std::string, IfUnknown::kOmit> awaited_owner;
+  Since<14, log::Phase, IfUnknown::kOmit> phase;
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
-              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner)
+              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner,
+              phase)
 };
 
 // Since the lane started.

@@ -28,6 +28,7 @@
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/purge_calls.h"
 #include "protocol/wire/replica_calls.h"
+#include "protocol/wire/secondary_calls.h"
 #include "protocol/wire/snapshot_number.h"
 #include "protocol/wire/standby_calls.h"
 #include "protocol/wire/summons_calls.h"
@@ -56,6 +57,7 @@ Lines Messages() {
                      Confirm, HotKeys, Report>();
   schema.AddMessages<WriteBatch, GetBatch, LookupBatch>();
   schema.AddMessages<PreparePurge, Purge>();
+  schema.AddMessages<EnterPhase, LoadRows>();
   schema.AddMessages<AwaitLoad, SampleLoad>();
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, AcceptClock,
                      CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,

@@ -170,6 +170,7 @@ wire::ExpiryTimes RangeTime::TimesAtCommit(const wire::TimeStop& stop) {
   const TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
   const bool excused = entry != nullptr && entry->excused;
   stops_.Remove(stop);
+  if (log_.state().secondary.follows()) return {};  // All ranges show one point.
   const wire::ExpiryTimes times =
       TimesGiven(std::max(stop.time == 0 ? due_ : 0, log_.state().time));
   if (!excused) return times;

@@ -38,6 +38,7 @@ void LaneHolds::Serve(rpc::ReplyTo to, const wire::HoldLane& request, const Serv
   Hold hold{
       .id = lane_.loop.Random(), .expiry = lane_.loop.now() + wire::Hold::kLengthMax, .size = size};
   for (ServedRange* range : ranges) {
+    if (ShownPosition(range->log()) == kHidden) continue;
     wire::HeldPart part;
     const uint64_t own = range->Freeze(request.stop, part);
     hold.ranges.push_back({range->log().range().id, own, std::move(part)});

@@ -31,7 +31,7 @@ struct JoinPayload {
 };
 
 inline bool MayBeSealed(const log::RangeState& state) {
-  return !state.range.bounds.start.empty() && state.pins.empty() &&
+  return !state.range.bounds.start.empty() && state.pins.empty() && state.secondary.allows_seal() &&
          (!state.reserved || state.erased);
 }
 

@@ -5,7 +5,9 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "compute/owner/secondary/shown.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/secondary_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -219,6 +221,17 @@ bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
   } else if (!HasRoomToRemember(retries, write, as_refusal ? write.steps.first(0) : write.steps)) {
     const bool settles = write.in_doubt && HasRoomToRemember(retries, write, {});
     settles ? LogRefusal(write) : Refuse(write.to, Refusal::kRetries);
+  } else {
+    return log_.state().secondary.read_only() && !as_refusal && RefuseIfReadOnly(write);
+  }
+  return true;
+}
+
+bool Writes::RefuseIfReadOnly(const Attempt& write) {
+  if (write.writes()) {
+    Fail(write, Code::kDenied, wire::kReadOnly);
+  } else if (ShownPosition(log_) == kHidden) {
+    lane_.replies.Fail(write.to, Code::kRetry, kWhyHidden);
   } else {
     return false;
   }
@@ -487,7 +500,8 @@ void Writes::StartReads(Group& batch) {
     };
     const uint64_t hash = batch.queue.front()->first_key().HashOf(entry.key());
     lookups_.Start(log_,
-                   {.key = entry.key(),
+                   {.point = {.at = PinnedPosition(log_)},
+                    .key = entry.key(),
                     .presence_only = !entry.needs_bytes(),
                     .slack = SlackOf(hash),
                     .for_write = true},

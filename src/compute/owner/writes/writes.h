@@ -56,6 +56,7 @@ class Writes {
   void Abort();
 
   KeyStates& keys() { return keys_; }
+  Admission& admission() { return admission_; }
   // For a lookup of the key with that hash: see wire::Lookup.
   uint64_t SlackOf(uint64_t hash) {
     return std::min(keys_.recent_keys().Slack(hash, log_.commit()), time_.slack());
@@ -111,6 +112,7 @@ class Writes {
   Kept Keep(Attempt& write) { return shared_.attempts.Make(std::move(write)); }
   bool AnswerIfLogged(const Attempt& write);
   bool RefuseIfOutOfPlace(const Attempt& write, bool as_refusal = false);
+  bool RefuseIfReadOnly(const Attempt& write);
   bool RefuseIfLate(const Attempt& write);
   Admission::Applicant ApplicantFor(Attempt& write);
   std::span<const log::Mutation> MutationsOf(const Attempt& write);
