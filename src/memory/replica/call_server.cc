@@ -451,11 +451,11 @@ void CallServer::Handle(ReplyTo to, const wire::JudgeRows& request, Replica& rep
 
 void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
   const store::TreeStats stats = replica.contents()->tree().Stats();
-  server_.Reply(
-      to, wire::NoteComparison::Reply{replica.NoteComparison(request.note, loop_.now()),
-                                      static_cast<uint64_t>(node_.options.scrub_period / 1ms),
-                                      stats.file_bytes + stats.immutable_bytes + stats.active_bytes,
-                                      replica.credence().disputed});
+  server_.Reply(to, wire::NoteComparison::Reply{
+                        replica.NoteComparison(request.note, loop_.now()),
+                        static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                        stats.unpacked_bytes + stats.immutable_bytes + stats.active_bytes,
+                        replica.credence().disputed});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {

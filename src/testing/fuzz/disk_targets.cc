@@ -194,7 +194,8 @@ std::vector<Target> DiskTargets() {
   return {{"log", 1000, LogSeeds, RunLog},
           {"damage", 1000, DamageSeeds, RunDamage},
           {"journal", 1000, [] { return SeedsOf(JournalSpans()); }, RunMended<JournalSpans>},
-          {"sorted_files", 2000, [] { return SeedsOf(SortedSpans()); }, RunMended<SortedSpans>}};
+          {"sorted_files", 2000, [] { return SeedsOf(SortedSpans()); }, RunMended<SortedSpans>},
+          PackedFileTarget()};
 }
 
 }  // namespace weir::fuzz

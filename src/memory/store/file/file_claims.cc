@@ -10,6 +10,7 @@ FileClaims::FileClaims(Folder& folder, const FileSet& files) : folder_(folder) {
     for (const FilePtr& file : run->files()) {
       const uint64_t bytes = BytesInside(*file, bounds);
       inside_bytes_ += bytes;
+      unpacked_bytes_ += static_cast<uint64_t>(static_cast<double>(bytes) / file->stored_share());
       whole_bytes_ += file->ref().size();
       if (bounds.Contains(file->first_key()) && bounds.Contains(file->last_key())) continue;
       file->claimed_bytes += bytes;

@@ -13,6 +13,7 @@ class FileClaims {
   ~FileClaims();
 
   uint64_t inside_bytes() const { return inside_bytes_; }
+  uint64_t unpacked_bytes() const { return unpacked_bytes_; }  // The same, as reads see them.
   uint64_t whole_bytes() const { return whole_bytes_; }
   // This tree's share of what nobody claims.
   uint64_t UnclaimedBytes() const;
@@ -34,6 +35,7 @@ class FileClaims {
   Folder& folder_;
   std::vector<Claim> partial_;
   uint64_t inside_bytes_ = 0;
+  uint64_t unpacked_bytes_ = 0;
   uint64_t whole_bytes_ = 0;
   mutable std::optional<uint64_t> seen_change_count_;
   mutable uint64_t unclaimed_bytes_ = 0;

@@ -81,6 +81,7 @@ class TieredLayout final : public Layout {
     double garbage = 0;
     double outside = 0;
     double records = 0;
+    double unpacked = 0;  // The work of a merge follows these bytes.
     for (size_t i = 0; i < runs.size(); ++i) {
       total += tallies_[i].inside;
       garbage += tallies_[i].all_garbage();
@@ -88,7 +89,9 @@ class TieredLayout final : public Layout {
         const FileStats& stats = runs[i]->files()[file]->stats();
         const GarbageEstimator::FileTally& tally = tallies_[i].files[file];
         outside += kOutsideWeight * tally.outside;
-        records += tally.inside / static_cast<double>(stats.record_bytes + 1) *
+        const double inside = tally.inside / runs[i]->files()[file]->stored_share();
+        unpacked += inside;
+        records += inside / static_cast<double>(stats.record_bytes + 1) *
                    static_cast<double>(stats.record_count);
         if (stats.version_max > view.retention.floor) {
           due.floor_limit = std::min(due.floor_limit, stats.version_max);
@@ -107,7 +110,7 @@ class TieredLayout final : public Layout {
     const double by_garbage = (garbage + outside) / (live * garbage_ratio_);
     const bool mortal = garbage > kMortalGarbageShare * total;
     const double by_runs =
-        AssessRuns(view, total * (mortal ? kMortalBudgetShare : kLastingBudgetShare), due);
+        AssessRuns(view, unpacked * (mortal ? kMortalBudgetShare : kLastingBudgetShare), due);
     const bool scanned =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
     if (view.blocked_run_count == 0 && !runs.empty() &&
@@ -146,7 +149,7 @@ class TieredLayout final : public Layout {
       reached = std::max<std::string_view>(reached, file.last_key());
       // The output has no cut, so it must take no dead keys along.
       const bool whole = runs[inputs[i].run]->cut().Spares(file.last_key());
-      if (!alone || !whole || !WorthMoving(*inputs[i].tally, merge)) continue;
+      if (!alone || !whole || !WorthMoving(inputs[i], merge)) continue;
       Stretch stretch = Rewrite(view, merge, std::span(inputs).subspan(first, i - first));
       stretch.moved = inputs[i].file;
       job->Add(std::move(stretch));
@@ -241,11 +244,12 @@ class TieredLayout final : public Layout {
     return 0;
   }
 
-  bool WorthMoving(const GarbageEstimator::FileTally& file, const Merge& merge) const {
+  bool WorthMoving(const Input& input, const Merge& merge) const {
+    const GarbageEstimator::FileTally& file = *input.tally;
     const double garbage = file.dead + (merge.end_run == tallies_.size() ? file.buried : 0);
     const double size_min = kMovedSizeMin * static_cast<double>(folder_.options.file_size);
     return file.outside == 0 && garbage <= merge.moved_garbage_max * file.inside &&
-           file.inside >= std::min(size_min, kMovedBytesEnough);
+           file.inside / input.file->stored_share() >= std::min(size_min, kMovedBytesEnough);
   }
 
   std::unique_ptr<RunJob> NewJob(const View& view, size_t first_older, Change change,
