@@ -90,7 +90,7 @@ def test_bad_requests_are_refused(shared_cluster):
     for words, complaint in [
             (["READ", ""], "not a feed's cursor"), (["READ", snapshot], "not a feed's cursor"),
             (["READ", cursor[:-4]], "not a feed's cursor"), (["READ", mistyped], "not a feed's"),
-            (["READ", b"f3" + cursor[2:]], "newer release"),
+            (["READ", b"f4" + cursor[2:]], "newer release"),
             (["READ", cursor, "LIMIT", 0], "LIMIT must"), (["READ", cursor, "BLOCK", -1], "BLOCK"),
             (["READ", cursor, "COUNT", 1], "COUNT"), (["OPEN", "y", "x"], "below its end"),
             (["OPEN", "w", "y", "AT", snapshot], "inside the snapshot"),

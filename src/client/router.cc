@@ -49,8 +49,9 @@ Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCurs
   if (read.wait < 0ms || read.wait > kFeedWaitMax) {
     return {Status::Code::kInvalid, "a read of a feed may wait for an hour at most"};
   }
-  if (const Status status = cursor.Parse(read.cursor); !status.ok() || !read.until) return status;
-  if (!until.emplace().Parse(*read.until).ok()) {
+  if (const Status status = cursor.Parse(read.cursor); !status.ok()) return status;
+  if (!read.until && !cursor.has_goal()) return {};
+  if (!until.emplace().Parse(read.until ? *read.until : *cursor.goal).ok()) {
     return {Status::Code::kInvalid, "the cursor to read up to is not one that this Weir gives"};
   }
   if (until->interval().Intersect(cursor.interval()) == cursor.interval()) return {};

@@ -104,8 +104,8 @@ class Reads {
       waits_for_bulk_ = true;
       if constexpr (requires { request_.freeze; }) {
         // Other ranges' writes are being held meanwhile.
-        if (request_.freeze) patience_ = {10ms, 500ms};
-        waits_for_bulk_ = !request_.freeze;
+        waits_for_bulk_ = !request_.freeze && request_.drain.value.id == 0;
+        if (!waits_for_bulk_) patience_ = {10ms, 500ms};
       }
     }
 
@@ -155,7 +155,7 @@ class Reads {
 
     void OnResult(Link& link, const Result& result) {
       Dispatcher& dispatcher = reads_.dispatcher_;
-      if (!result.ok() && !IsFinal(result.code) && !LostPosition(result.code)) {
+      if (!result.ok() && !IsFinal(result.code) && !LostPosition(result.code) && !MetLock(result)) {
         return dispatcher.Retry(*this, result.code, result.detail);
       }
       dispatcher.Finish(*this);
@@ -179,6 +179,11 @@ class Reads {
         if (request_.snapshot != 0) return true;
       }
       if constexpr (requires { request_.at; }) return request_.at != wire::kLatest;
+      return false;
+    }
+
+    bool MetLock(const Result& result) const {
+      if constexpr (requires { request_.freeze; }) return result.detail == wire::Hold::kLocked;
       return false;
     }
 

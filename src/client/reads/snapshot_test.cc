@@ -437,5 +437,67 @@ TEST_F(SnapshotTest, NoReadSeesALaterLinkOfAChainWithoutAnEarlierOne) {
   EXPECT_GT(link_count, 1000);
 }
 
+// Its ranges always have locks, unless they have just been drained.
+struct LockedRanges : SnapshotTest {
+  LockedRanges() {
+    WarmRoutes();
+    script = [this](const Call& call) {
+      if (call.type != kHold && call.type != kHoldLane) return call.Serve();
+      if (call.freeze && !drained.contains({call.node, call.drain})) {
+        ++refusal_count;
+        return call.Fail(Code::kRetry, wire::Hold::kLocked);
+      }
+      if (call.freeze || call.drain == 0) return call.Serve();
+      EXPECT_FALSE(IsHeld("00") || IsHeld("10") || IsHeld("20"));
+      After(call.node == "b" ? drain_time : 0ms, [this, call] {
+        drained.emplace(call.node, call.drain);
+        call.Serve();
+      });
+    };
+  }
+
+  std::set<std::pair<std::string, uint64_t>> drained;
+  Duration drain_time = 10ms;
+  int refusal_count = 0;
+};
+
+TEST_F(LockedRanges, AreDrainedBeforeAnyIsFrozenOnceAFreezeHasMetALock) {
+  ExpectScan({});
+  EXPECT_EQ(std::exchange(refusal_count, 0), 10);
+  ExpectScan({});
+  EXPECT_EQ(Await(Open({"0", "a"})), kOk);
+  EXPECT_EQ(refusal_count, 0);
+}
+
+TEST_F(LockedRanges, AreNoLongerDrainedOnceTheLocksHaveLongBeenGone) {
+  ExpectScan({});
+  script = [](const Call& call) { call.Serve(); };
+  loop.RunFor(11s);
+  script = [](const Call& call) {
+    EXPECT_EQ(call.drain, 0);
+    call.Serve();
+  };
+  ExpectScan({});
+}
+
+TEST_F(LockedRanges, GiveBusyIfADrainNeverEnds) {
+  drain_time = 1h;
+  EXPECT_EQ(Await(Scan({})), kBusy);
+  EXPECT_EQ(freeze_count, 0);
+  drain_time = 0ms;
+  ExpectScan({});
+}
+
+TEST_F(SnapshotTest, AMultiGetWaitsOnlyForTheLocksOfItsOwnKeys) {
+  WarmRoutes();
+  std::string listed;
+  Next(kHold, 1, [&](const Call& call) {
+    listed = call.listed;
+    call.Serve();
+  });
+  EXPECT_EQ(Await(MultiGet({"28", "21"})), kOk);
+  EXPECT_EQ(listed, Encoded(std::string_view("21")) + Encoded(std::string_view("28")));
+}
+
 }  // namespace
 }  // namespace weir::client::test

@@ -111,7 +111,8 @@ struct ReadFeed {
     // Of the record before `next`, if that was just read. Only owners know whose log a stream is,
     // so a memory node may leave it to them to mark `next`.
     Fixed64 checksum;
-    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum)
+    Since<14, bool, IfUnknown::kOmit> at_link;  // It has stopped for that.
+    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum, at_link)
   };
 
   Bounds interval;  // Not empty.
@@ -124,7 +125,9 @@ struct ReadFeed {
   uint64_t size_wanted = 0;
   // Where the reader will stop, in this stream or in one that it leads to.
   std::optional<FeedPlace> until;
-  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until)
+  // It stops before the first trace of a transaction across groups among its keys.
+  Since<14, bool, IfUnknown::kOmit> stops_at_link;
+  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, stops_at_link)
 
   // Checks the marks that are given for the place `from`, and returns the one to go on with, or 0
   // if there is none. Nothing if one does not fit.

@@ -248,12 +248,25 @@ struct TimeStop {
   WEIR_FIELDS(time, reached, reader)
 };
 
+// A position may be read only if no transaction across groups has one of the keys locked there,
+// which a busy range seldom comes to by itself. So a hold without `freeze` that has a drain takes
+// the keys from the transactions that are undecided, and is answered once the others have ended. It
+// keeps all of them off until a freeze with the same drain comes, or its time is up.
+struct Drain {
+  Fixed64 id;  // Random; 0 for no drain.
+  uint32_t length_ms = 0;
+  WEIR_FIELDS(id, length_ms)
+
+  bool operator==(const Drain&) const = default;
+};
+
 // The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
 // no further write until every holder has released it or a limit is reached. If ranges that cover
 // some keys were all held, and all were released with success after the last Hold was answered,
 // then there was an instant at which each stood at its position.
 //
-// Without `freeze` it names a confirmed position of this one range, and needs no Release.
+// Without `freeze` it names a confirmed position of this one range, and needs no Release. It waits
+// until its keys are not locked, whereas a freeze fails.
 //
 // With `watch` it holds and confirms nothing either. If Gets that were sent after the last such
 // Hold was answered find their keys `unchanged`, there was an instant at which all had those
@@ -262,13 +275,17 @@ struct Hold {
   static constexpr OwnerCall kType = OwnerCall::kHold;
   // A freeze ends once it has delayed a commit by this much, and otherwise after kLengthMax.
   static constexpr Duration kDelayMax = 20ms;
-  static constexpr Duration kLengthMax = 400ms;
+  static constexpr Duration kLengthMax = 400ms;  // Of a drain too.
+  static constexpr size_t kListedCountMax = 32;
+  // The detail of a kRetry.
+  static constexpr std::string_view kLocked = "a transaction across groups has the keys locked";
   struct Reply {
     Stamp at;
     Route route;  // With the bounds at `at`.
     Fixed64 hold;
     ExpiryTimes times;
-    WEIR_FIELDS(at, route, hold, times)
+    Since<14, bool, IfUnknown::kOmit> met_locks;
+    WEIR_FIELDS(at, route, hold, times, met_locks)
   };
 
   std::string_view key;
@@ -279,7 +296,10 @@ struct Hold {
   TimeStop stop;
   ReadingParty party;
   Since<14, Bounds, IfUnknown::kOmit> keys;  // No others will be read at the position.
-  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys)
+  // Unless it is empty, only these of them. They are encoded one after another.
+  Since<14, std::string, IfUnknown::kOmit> listed;
+  Since<14, Drain, IfUnknown::kOmit> drain;
+  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys, listed, drain)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
@@ -293,14 +313,16 @@ struct Release {
 };
 
 // A Hold of all the ranges that the key's lane serves of the interval. So a freeze of thousands of
-// ranges takes the client no longer than a call for each lane. Without `freeze` it only names them.
+// ranges takes the client no longer than a call for each lane. Without `freeze` it names them,
+// once each has had a moment without locks.
 struct HoldLane {
   static constexpr OwnerCall kType = OwnerCall::kHoldLane;
   struct Reply {
     Route route;                // Of the key.
-    std::vector<Route> others;  // Without `freeze`. None is confirmed.
+    std::vector<Route> others;  // Without `freeze` or a drain. None is confirmed.
     Fixed64 hold;
-    WEIR_FIELDS(route, others, hold)
+    Since<14, bool, IfUnknown::kOmit> met_locks;
+    WEIR_FIELDS(route, others, hold, met_locks)
   };
 
   std::string_view key;
@@ -308,7 +330,8 @@ struct HoldLane {
   bool freeze = false;
   TimeStop stop;
   ReadingParty party;
-  WEIR_FIELDS(key, interval, freeze, stop, party)
+  Since<14, Drain, IfUnknown::kOmit> drain;
+  WEIR_FIELDS(key, interval, freeze, stop, party, drain)
 };
 
 // Only keys inside the bounds may be read at the position.
