@@ -15,9 +15,9 @@ namespace weir::client {
 class PendingCall;
 struct InFlight;
 
-// Attempts that travel to a lane together: some writes, some lookups, or any one call alone.
+// Attempts that travel to a lane together: a batch of one kind, or any one call alone.
 struct Frame {
-  enum class Kind : uint32_t { kAlone, kWrites, kLookups };
+  enum class Kind : uint32_t { kAlone, kWrites, kLookups, kIntents };
   enum class Stage : uint8_t {
     kOpen,  // It takes more attempts, until it is full or the turn ends.
     kHeld,  // The connection has too much to send: see Dispatcher::MustHold().

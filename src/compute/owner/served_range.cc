@@ -12,6 +12,8 @@ namespace {
 
 using rpc::Code;
 
+constexpr size_t kWaitingReadSize = kKiB;
+
 Counter lookups("weir_owner_lookups_total", "Lookups served by owners");
 Counter pages("weir_owner_scan_pages_total", "Pages of scans served by owners");
 Counter splits("weir_owner_splits_total", "Split records appended");
@@ -74,21 +76,34 @@ bool ServedRange::RefuseIfForeign(To to, wire::Stamp at) {
 }
 
 template <class To, class Request>
-Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds) {
+Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds, Pass pass) {
   std::string key;
   if constexpr (requires { request.key; }) key = request.key;
-  return [this, &replies = lane_.replies, to, request = std::move(request),
+  return [this, &replies = lane_.replies, to, pass, request = std::move(request),
           bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
     if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
-      return replies.Fail(to, Code::kRetry, "the range's time could not be moved on");
+      return replies.Fail(to, Code::kRetry, "the range's time or a lock held the read up");
     }
     if constexpr (requires { request.key; }) request.key = key;
     if constexpr (std::same_as<Request, wire::Get>) {
-      Serve(to, request, Hash(key), Pass::kSecond);
+      Serve(to, request, Hash(key), pass);
     } else {
-      Serve(to, request, Pass::kSecond);
+      Serve(to, request, pass);
     }
   };
+}
+
+template <class To, class Request>
+void ServedRange::AwaitLocks(To to, const Request& request, Demand demand, Pass pass) {
+  const size_t size = kWaitingReadSize + Encoded(request).size();
+  if (!lane_.reads_memory.HasRoom(size))
+    return lane_.replies.Fail(to, Code::kBusy, "too many reads are waiting");
+  demand.rank = lane_.loop.WallTime();
+  Locks::Detach(locks().Await(
+      demand, [memory = Quota::Charge(lane_.reads_memory, size),
+               again = ServingAgain(to, request, log_.range().bounds, pass)](bool is_free) mutable {
+        again(is_free);
+      }));
 }
 
 void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
@@ -122,12 +137,14 @@ Reads<wire::Lookup>::Done ServedRange::CheckingUnexpired(Item to) {
 
 void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass) {
   using Confirm = Reads<wire::Lookup>::Confirm;
+  if (request.at == wire::kLatest && locks().Hides(request.key))
+    return AwaitLocks(to, request, {.keys = {{{.key = request.key}}}}, pass);
   lookups.Add();
   ++lane_.totals.reads;
   load_.CountRead(request.key);
   if (RefuseIfForeign(to, request.at)) return;
   if (request.unchanged &&
-      (request.at.epoch != log_.epoch() ||
+      (request.at.epoch != log_.epoch() || locks().Hides(request.key) ||
        writes_.keys().recent_keys().MayHaveChanged(hash, request.at.position))) {
     return lane_.replies.Fail(to, Code::kExpired, "the key may have changed");
   }
@@ -161,6 +178,8 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   const bool latest = request.at == wire::kLatest && request.snapshot == 0;
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
+  if (latest && request.party.value != wire::kBystander && locks().Hides(part))
+    return AwaitLocks(to, request, {.interval = part}, pass);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
   if (latest && request.as_loaded.value) reply.at.position = log_.commit();
   if (latest && reply.at.position == kHidden)
@@ -346,9 +365,13 @@ Descriptor ServedRange::Split(std::string_view key, bool reserved) {
   Descriptor child = log_.range();
   child.id = lane_.loop.Random() | RangeId{1} << 63;
   child.bounds.start = key;
+  const log::ByIntent<log::Intent> intents = log_.state().intents;
   log_.Append(log::Kind::kSplit, log::Split{key, child.id, reserved});
   log_.MarkUrgent();
   holds_.OnSplit(child.bounds.end);
+  for (const log::IntentId id : intents.ids()) {
+    if (!log_.state().intents.Has(id)) locks().OnClosed(intents.At(id), log_.appended());
+  }
   writes_.keys().watches().OnSplit(child.id, log_.appended());
   return child;
 }

@@ -17,7 +17,7 @@ namespace weir::owner {
 
 // What the requests of all a lane's ranges wait in.
 struct LaneQueues {
-  explicit LaneQueues(Lane& lane) : lookups(lane), scans(lane) {}
+  explicit LaneQueues(Lane& lane) : writes(lane), lookups(lane), scans(lane) {}
 
   Writes::Shared writes;
   Reads<wire::Lookup> lookups;
@@ -35,6 +35,7 @@ class ServedRange {
     load_.CountWrite(write.steps.front().key);
     writes_.Submit(write);
   }
+  void Serve(const wire::IntentCall& ask) { writes_.coordinator().OnAsked(ask); }
   // A read that might show a key past its deadline is served again, once the time has committed.
   enum class Pass : bool { kFirst, kSecond };
   void Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass = Pass::kFirst);
@@ -71,6 +72,7 @@ class ServedRange {
   void Abort();
 
   KeyUses::Range& uses() { return uses_; }
+  Locks& locks() { return writes_.locks(); }
   RangeTime& time() { return time_; }
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
@@ -93,7 +95,10 @@ class ServedRange {
   Reads<wire::Lookup>::Done CheckingUnexpired(Item to);
   // The range must still have these bounds then.
   template <class To, class Request>
-  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds);
+  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds, Pass pass = Pass::kSecond);
+  // Serves the read again once no lock hides its keys.
+  template <class To, class Request>
+  void AwaitLocks(To to, const Request& request, Demand demand, Pass pass);
 
   Lane& lane_;
   LaneQueues& queues_;

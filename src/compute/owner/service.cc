@@ -86,7 +86,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
-    Offer<wire::Cover, wire::HotKeys>(rpc::Audience::kTrusted);
+    Offer<wire::Cover, wire::HotKeys, wire::IntentBatch>(rpc::Audience::kTrusted);
     Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
     lane_.server.Bound<wire::Get, wire::GetBatch, wire::Scan, wire::PollFeed, wire::ReadFeed>(
         loop, lane_.options.shares.connections);
@@ -314,6 +314,19 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     });
   }
 
+  void Handle(Requester to, const wire::IntentBatch& batch) {
+    using Call = wire::IntentBatch::Item;
+    size_t count = 0;
+    if (!wire::ReadItems<Call>(batch.items, [&](const Call& /*call*/) { ++count; }))
+      return lane_.server.Fail(to, Code::kInvalid, "the batch is malformed");
+    BeginLocating(count);
+    Item item = lane_.replies.Open(to, wire::IntentBatch::kType, count);
+    std::ignore = wire::ReadItems<Call>(batch.items, [&](const Call& call) {
+      Take({item}, call);
+      ++item.index;
+    });
+  }
+
   // A single call is a batch of one, and so is an item that has waited.
   void Handle(Requester to, const WithShortLists<wire::Write>& call) {
     Handle(ItemRequester{lane_.replies.Open(to, wire::Write::kType, 1)}, call.request);
@@ -328,6 +341,36 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(ItemRequester to, const wire::Get& request) {
     BeginLocating(1);
     Take(to, request, Hash(request.key));
+  }
+
+  void Handle(ItemRequester to, const wire::IntentBatch::Item& request) {
+    BeginLocating(1);
+    Take(to, request);
+  }
+
+  void Take(ItemRequester to, const wire::IntentBatch::Item& request) {
+    using Kind = wire::IntentCall::Kind;
+    wire::IntentCall call;
+    if (!Decode(request.call, call) || !wire::DecodeOperations(call.operations, operations_) ||
+        !IsValid(call, operations_)) {
+      return lane_.replies.Fail(to, Code::kInvalid, "the call is malformed");
+    }
+    const HashedKey first = HashedKey::Of(operations_.front().key);
+    ServedRange* range = Locate(to, request, {first.key});
+    if (range == nullptr) return;
+    if (call.kind == Kind::kAsk) {
+      range->Serve(call);
+      return lane_.replies.Succeed(to, {});
+    }
+    if (call.kind == Kind::kPrepare && !range->uses().HasNotedWrite(to.noted)) {
+      const KeyUses::Keys keys = KeyUses::Keys::Of(operations_, first);
+      if (RefuseIfReserved(to, {&range, 1}, keys, call.sender)) return;
+      to.noted = located_at_;
+      if (range->uses().Note(keys, call.sender, to.noted, /*place=*/nullptr))
+        return lane_.key_uses.AwaitWitnesses(Keep(to, request), range->log().range().id);
+    }
+    Attempt write = Attempt::Of(to, call, request.call, operations_, first.hash);
+    range->Serve(write);
   }
 
   void Take(ItemRequester to, const wire::Get& request, uint64_t hash) {
@@ -358,6 +401,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       return RefuseInvalid(to, request, status);
     }
     Attempt write = Attempt::Of(to, request, operations_, hash);
+    if (wire::SpansGroups(operations_)) write.SpreadOut(KeyUses::SenderOf(request));
     Submit(to, request, write, KeyUses::Keys::Of(write.steps, write.first_key()));
   }
 
@@ -385,6 +429,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     BeginLocating(1);
     const std::span<const Operation> steps = long_write->operations;
     Attempt write = Attempt::Of(to, long_write->request, steps, Hash(steps.front().key));
+    if (long_write->spans_groups) {
+      write.SpreadOut(KeyUses::SenderOf(long_write->request));
+      return Submit(to, long_write->request, write,
+                    KeyUses::Keys::Of(write.steps, write.first_key()));
+    }
     write.long_write = long_write;
     Submit(to, long_write->request, write, *long_write->keys);
   }
@@ -789,7 +838,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (const RangeId id : sealed_) claims_.at(id).OnOtherServing();
     move_feed_.Publish({claim.serving()->route()});
     standbys_.Cover(claim.serving()->route());
-    standbys_.NoteRetryBytes(claim.id(), claim.serving()->log().retries().bytes());
+    standbys_.NoteRetryBytes(claim.id(), claim.serving()->log().state().tables_size());
     // It may have been split off that one.
     if (ServedRange* lower = FindServed({claim.bounds().start, /*below=*/true})) {
       standbys_.Cover(lower->route());

@@ -4,6 +4,7 @@
 
 #include "common/base/keys.h"
 #include "common/base/numbers.h"
+#include "common/base/zigzag.h"
 
 namespace weir::wire {
 namespace {
@@ -16,16 +17,11 @@ constexpr uint8_t kHasExpiry = 8;
 
 constexpr uint32_t kTransactionsLevel = 3;
 
-// Keeps small negative numbers short.
-uint64_t ZigZag(int64_t number) {
-  return (static_cast<uint64_t>(number) << 1) ^ (number < 0 ? UINT64_MAX : 0);
-}
-
 template <class Signed>
 bool ReadSigned(Reader& reader, Signed& number) {
   std::make_unsigned_t<Signed> bits = 0;
   if (!reader(bits)) return false;
-  number = static_cast<Signed>((bits >> 1) ^ -(bits & 1));
+  number = static_cast<Signed>(UnZigZag(bits));
   return true;
 }
 

@@ -111,6 +111,10 @@ inline bool ReadsKey(const Operation& step) {
           step.condition != Operation::Condition::kUnchanged);
 }
 
+inline bool UsesWatch(const Operation& step) {
+  return step.kind == Operation::Kind::kWatch || step.condition == Operation::Condition::kUnchanged;
+}
+
 inline bool ReportsBytes(const Operation& step) {
   return step.report == Operation::Report::kValue || step.report == Operation::Report::kPart;
 }

@@ -50,6 +50,7 @@ enum class OwnerCall : uint8_t {
   kAwaitLoad = 61,
   kSampleLoad = 62,
   kCover = 23,
+  kIntentBatch = 52,
 };
 
 // A range has one more only for the moment in which a replica is replaced.
@@ -605,8 +606,11 @@ struct LaneTotals {
   uint64_t writes = 0;  // Acknowledged.
   uint64_t late_writes = 0;
   uint64_t refused_writes = 0;
-  uint64_t reads = 0;  // Lookups and pages of scans.
-  WEIR_FIELDS(writes, late_writes, refused_writes, reads)
+  uint64_t reads = 0;                                   // Lookups and pages of scans.
+  Since<14, uint64_t, IfUnknown::kOmit> failed_guards;  // Transactions that a check has ended.
+  Since<14, uint64_t, IfUnknown::kOmit> aborts;  // Locks that were given up, to be taken again.
+  Since<14, uint64_t, IfUnknown::kOmit> lock_waits;
+  WEIR_FIELDS(writes, late_writes, refused_writes, reads, failed_guards, aborts, lock_waits)
 };
 
 // The ranges that this lane serves or is taking over.

@@ -20,6 +20,7 @@
 #include "protocol/wire/clock_calls.h"
 #include "protocol/wire/digest_calls.h"
 #include "protocol/wire/feed_calls.h"
+#include "protocol/wire/intent_calls.h"
 #include "protocol/wire/inventory_calls.h"
 #include "protocol/wire/lease_messages.h"
 #include "protocol/wire/load_calls.h"
@@ -55,7 +56,7 @@ Lines Messages() {
   schema.AddMessages<Write, Extend, Vouch, Get, Scan, Hold, Release, HoldLane, ReleaseLane, Pin,
                      Unpin, Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict,
                      Confirm, HotKeys, Report>();
-  schema.AddMessages<WriteBatch, GetBatch, LookupBatch>();
+  schema.AddMessages<WriteBatch, GetBatch, LookupBatch, IntentBatch>();
   schema.AddMessages<PreparePurge, Purge>();
   schema.AddMessages<EnterPhase, LoadRows>();
   schema.AddMessages<AwaitLoad, SampleLoad>();
@@ -65,6 +66,9 @@ Lines Messages() {
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
   schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks, Testify>();
   schema.AddMessages<TakeNotes, FenceWitness, FreeNotes>();
+  schema.Add(IntentCall{});
+  schema.Add(Vote{});
+  schema.Add(Vote::Key{});
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});
   schema.Add(io::Bundle::Kind{});

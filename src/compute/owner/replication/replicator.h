@@ -10,7 +10,7 @@
 #include "compute/owner/replication/witnesses.h"
 #include "compute/owner/takeover/takeover.h"
 #include "compute/owner/wait_queue.h"
-#include "protocol/log/write_coder.h"
+#include "protocol/log/entries.h"
 #include "protocol/topology/set_history.h"
 
 namespace weir::owner {
@@ -63,7 +63,7 @@ class Replicator {
 
   // At least the size of a record that holds just such a write.
   static size_t SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes);
-  void AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations);
+  void AppendEntry(const log::Entry& entry, std::span<const log::Mutation> mutations);
   template <class Body>
   void Append(log::Kind kind, const Body& body) {
     CloseWrites();
@@ -78,6 +78,8 @@ class Replicator {
 
   // All that was appended so far has committed once the commit point reaches this.
   Position appended() const { return window_.end() + (writes_.empty() ? 0 : 1); }
+  // What that was just after the last intent was opened.
+  Position opened_at() const { return opened_at_; }
   // May run the waiter at once.
   void AfterCommit(Waiter waiter);
   // Has the replicas apply all that was appended so far as soon as it commits.
@@ -231,7 +233,7 @@ class Replicator {
       state_;  // At the end of the log, with the writes of the open record in its retry table.
   LogWindow window_;
   Buffer writes_;  // The record being filled.
-  log::WriteCoder coder_;
+  log::EntryCoder coder_;
   size_t record_size_expected_ = kKiB;
   std::deque<Follower> followers_;
   Witnesses witnesses_{lane_, *this};
@@ -241,6 +243,7 @@ class Replicator {
   const bool sole_copy_;
 
   Position commit_;
+  Position opened_at_ = 0;
   Position first_commit_ = 0;  // The end of the start record.
   Position enrolled_at_ = 0;   // The end of the last identity record, or of the start record.
   Position urgent_ = 0;        // See MarkUrgent().

@@ -126,7 +126,8 @@ void SecondaryRange::Log(rpc::ReplyTo to, const wire::LoadRows& request) {
       return lane_.server.Fail(to, Code::kBusy, WordsOf(Refusal::kClears));
     log_.Append(log::Kind::kClear, log::Clear{{}, keys});
   } else if (const auto mutations = MutationsIn(request.rows, keys)) {
-    log_.AppendWrite({.mutation_count = static_cast<uint32_t>(mutations->size())}, *mutations);
+    log_.AppendEntry({.write = {.mutation_count = static_cast<uint32_t>(mutations->size())}},
+                     *mutations);
     for (const log::Mutation& mutation : *mutations) {
       load_.CountWrite(mutation.key);
       if (mutation.deadline != 0) time_.OnDeadlineLogged(mutation.deadline);

@@ -32,7 +32,7 @@ struct JoinPayload {
 
 inline bool MayBeSealed(const log::RangeState& state) {
   return !state.range.bounds.start.empty() && state.pins.empty() && state.secondary.allows_seal() &&
-         (!state.reserved || state.erased);
+         !state.has_transactions() && (!state.reserved || state.erased);
 }
 
 // Joins a range to the one below:

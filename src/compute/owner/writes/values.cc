@@ -44,6 +44,13 @@ void Values::Entry::SetSize(std::optional<size_t> size, UnixMs deadline) {
   bytes_.clear();
 }
 
+void Values::Entry::SetExcerpt(const std::optional<Excerpt>& excerpt) {
+  if (!excerpt) return SetSize(std::nullopt);
+  SetSize(excerpt->size, excerpt->deadline);
+  offset_ = excerpt->offset;
+  bytes_ = excerpt->bytes;
+}
+
 std::optional<Excerpt> Values::Entry::Get() const {
   return size_ ? std::optional(Excerpt{*size_, offset_, bytes_, deadline_}) : std::nullopt;
 }

@@ -12,12 +12,14 @@
 #include "compute/owner/reads/reads.h"
 #include "compute/owner/refusals.h"
 #include "compute/owner/scrub/agreement_check.h"
+#include "compute/owner/transactions/inquirer.h"
 #include "compute/owner/writes/acknowledgments.h"
 #include "compute/owner/writes/admission.h"
 #include "compute/owner/writes/attempt.h"
 #include "compute/owner/writes/clear_limit.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/key_states.h"
+#include "compute/owner/writes/siding.h"
 #include "compute/owner/writes/transaction.h"
 
 namespace weir::owner {
@@ -31,22 +33,29 @@ namespace weir::owner {
 // that sets a time to live blocks its group likewise, until the replicas have told the time.
 //
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
-class Writes {
+//
+// A transaction across groups takes this path once at its home, and twice in each other group: as a
+// Prepare, and as a Finish. Whatever must wait for a lock or a vote does so on the Siding.
+class Writes final : Siding::Host {
   struct Group;
 
  public:
   // What those of one lane share.
   struct Shared {
+    explicit Shared(Lane& lane) : messenger(lane.loop, lane.options.lane_id.address) {}
+
+    Messenger messenger;
     Pool<KeptAttempt> attempts;
     Pool<Group> groups;
     // Of the write that is being logged.
     std::vector<log::Mutation> mutations;
     Buffer outcomes;
+    Buffer bodies;  // As in log::Entry.
   };
 
   Writes(Lane& lane, Shared& shared, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups,
          KeyUses::Range& uses);
-  ~Writes() { lane_.waiting_bytes -= waiting_bytes_; }
+  ~Writes();
 
   // It may take what the attempt owns.
   void Submit(Attempt& write);
@@ -55,6 +64,8 @@ class Writes {
   // Answers all that is waiting, and the range's lookups, as it is lost.
   void Abort();
 
+  Locks& locks() { return locks_; }
+  Coordinator& coordinator() { return coordinator_; }
   KeyStates& keys() { return keys_; }
   Admission& admission() { return admission_; }
   // For a lookup of the key with that hash: see wire::Lookup.
@@ -122,6 +133,7 @@ class Writes {
   bool MayPass(Group& group, const Attempt& write);
   bool AwaitsPredecessor(const Attempt& write) const;
   void Queue(Attempt& write);
+  void Enqueue(Kept kept) override;
   void TurnAway(const Attempt& write, rpc::Code code, Refusal why);
   void Fail(const Attempt& write, rpc::Code code, std::string_view detail);
   void LogRefusal(const Attempt& write);
@@ -134,6 +146,7 @@ class Writes {
   void CountResults();
   bool HasRoomForResult(const Attempt& write, size_t size) const;
   bool HasRoomToWait(const Attempt& write);
+  void BeginWait(const Attempt& write);
   void EndWait(const Attempt& write);
 
   template <class Visit>
@@ -152,9 +165,25 @@ class Writes {
   Stage Decide(Group& batch);
   void AwaitClocks(Group& batch, Moment since);
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);
+  Stage LogAndReuse(Group& batch, Effect&& effect, TimeSpan now);
   void EndBatch(Group& batch);
-  bool HasWaitedTooLong(const Attempt& write) const;
+  bool HasWaitedTooLong(const Attempt& write) const override;
   void CountUnforeseen(size_t size);
+
+  // In transactions/stages.cc.
+  void OnLockWait();
+  bool MeetsTransaction(const Attempt& write) const;
+  bool RefuseIfBelowLevel(const Attempt& write);
+  void BeginAcross(Attempt& write);
+  bool AwaitsVotes(const Attempt& write) const override;
+  // Of the first undecided write. Null if it has been refused instead.
+  Kept TakeAside(Group& batch);
+  Demand DemandOf(const Attempt& write, const Values& values) const;
+  // Nothing if the write may go on to be evaluated.
+  std::optional<Stage> HeedTransactions(Group& batch);
+  Stage Open(Group& batch, const Demand& demand);
+  Stage Close(Group& batch);
+  void LogLinked(const Attempt& write, log::Entry entry, std::span<const log::Mutation> mutations);
 
   Lane& lane_;
   Shared& shared_;
@@ -162,6 +191,11 @@ class Writes {
   RangeTime& time_;
   Reads<wire::Lookup>& lookups_;
   KeyUses::Range& uses_;
+  Coordinator coordinator_{lane_, shared_.messenger, log_,
+                           [this](uint64_t tag) { siding_.Wake(tag); }};
+  Locks locks_{lane_.loop, [this] { OnLockWait(); }};
+  Inquirer inquirer_{lane_.loop, shared_.messenger, log_.state(), locks_};
+  Siding siding_{lane_.loop, *this};
   Admission admission_;
   Acknowledgments uncommitted_;
   KeyStates keys_;

@@ -1,6 +1,6 @@
 #include "memory/replica/feed/changes.h"
 
-#include "protocol/log/write_coder.h"
+#include "protocol/log/entries.h"
 
 namespace weir::replica {
 namespace {
@@ -44,7 +44,7 @@ class ChangeFinder {
       return Step::kStop;
     }
     Step step = Step::kGoOn;
-    if (record.kind() == log::Kind::kWrites) step = VisitWrites(record.body());
+    if (log::HoldsEntries(record.kind())) step = VisitEntries(record);
     if (record.kind() == log::Kind::kClear) step = VisitClear(record.body());
     if (record.kind() == log::Kind::kTime) step = VisitTime(record.body());
     if (step != Step::kGoOn) return step;
@@ -67,16 +67,16 @@ class ChangeFinder {
     ++count_;
   }
 
-  Step VisitWrites(std::string_view body) {
-    log::WriteCoder coder;
+  Step VisitEntries(const log::Record& record) {
+    log::EntryCoder coder(record.kind());
     uint32_t& had_count = found_.next.write_count;
-    Reader reader(body);
+    Reader reader(record.body());
     for (uint32_t index = 0; !reader.done(); had_count = std::max(had_count, ++index)) {
       if (full()) return Step::kStop;
-      log::Write write;
-      if (!coder.Get(reader, write)) return Step::kMalformed;
+      log::Entry entry;
+      if (!coder.Get(reader, entry)) return Step::kMalformed;
       bool is_first = true;
-      for (uint32_t i = 0; i < write.mutation_count; ++i) {
+      for (uint32_t i = 0; i < entry.write.mutation_count; ++i) {
         log::Mutation mutation;
         if (!reader(mutation)) return Step::kMalformed;
         if (index < had_count || !read_.interval.Contains(mutation.key)) continue;

@@ -1,0 +1,44 @@
+#include "compute/owner/transactions/inquirer.h"
+
+namespace weir::owner {
+
+void Inquirer::Stop() {
+  waiters_timer_.Cancel();
+  age_timer_.Cancel();
+}
+
+void Inquirer::AskForWaiters() {
+  const std::optional<Duration> longest = locks_.LongestWait();
+  if (!longest) return;
+  if (*longest < kWaitMax) return waiters_timer_.After(kWaitMax - *longest);
+  waiters_timer_.After(kWaitMax);
+  for (const log::IntentId id : state_.intents.ids()) {
+    if (asked_.contains(id)) continue;
+    const log::Intent intent = state_.intents.At(id);
+    if (const std::optional<Rank> rank = locks_.OldestBehind(intent)) Ask(intent, *rank);
+  }
+}
+
+void Inquirer::AskAboutOld() {
+  for (const log::IntentId id : std::exchange(old_, state_.intents.ids())) {
+    if (state_.intents.Has(id) && !asked_.contains(id)) Ask(state_.intents.At(id), UINT64_MAX);
+  }
+  if (!old_.empty()) age_timer_.After(kAgePeriod);
+}
+
+void Inquirer::Ask(const log::Intent& intent, Rank rank) {
+  asked_.insert(intent.id);
+  messenger_.Send({.kind = wire::IntentCall::Kind::kAsk,
+                   .intent = intent.id,
+                   .operations = NamingOnly(intent.home),
+                   .own_key = intent.key(),
+                   .rank = rank},
+                  *this);
+}
+
+void Inquirer::OnAnswer(const wire::IntentCall& call, rpc::Code /*code*/,
+                        std::string_view /*body*/) {
+  asked_.erase(call.intent);
+}
+
+}  // namespace weir::owner
