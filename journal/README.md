@@ -153,6 +153,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Batches at the owner](batches-at-the-owner.md)
 - [Link-time and profile-guided optimization](build-flags.md)
 - [Bursts of prefetches, and the rest of a memory node's CPU](bursts-of-prefetches.md)
+- [Copies that avoid `rep movsb`](string-instructions.md)
 
 ## Running a cluster
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/base/codec.h"
+#include "common/base/copy.h"
 #include "common/base/counter.h"
 #include "protocol/pool/verb_format.h"
 
@@ -120,7 +121,7 @@ class Execution {
       if (!Fits(offset, bytes.size(), MemoryOf(region).size())) return false;
       if (region.on_append && offset != region.filled) return false;
       char* place = MemoryOf(region).data() + offset;
-      bytes.copy(place, bytes.size());
+      CopyBytes(bytes, place);
       if (region.accepts && !region.accepts({place, bytes.size()})) {
         List(VerbStatus::kRejected);
         return true;
