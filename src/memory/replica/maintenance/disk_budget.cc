@@ -19,9 +19,10 @@ constexpr double kJournalLagMin = 128 * kKiB;
 // Its oldest and newest files are partly unused, and one is spare.
 constexpr double kJournalSlack = 1.25;
 
-// Where that time's writes are this much of the live bytes, no effort could keep the disk near
-// them. If they also keep the disk busy, the node rather saves writes: fully from twice as much on.
-constexpr double kHopelessShare = 0.2;
+// Where that time's writes are this much of the live bytes, keeping the disk near them would take
+// many small flushes, and free little. If they also keep the disk busy, the node rather saves
+// writes: fully from twice as much on.
+constexpr double kSmallStoreShare = 1.0 / 32;
 constexpr double kBusyBytes = 32 * kMiB;
 constexpr double kRelaxedJournalFactor = 16;
 constexpr double kRelaxedGarbageShare = 1;
@@ -58,7 +59,7 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
                                    kJournalBytesPerTree * static_cast<double>(usage.tree_count)});
   const double recent = RecentWrites(usage.journal_end, now) * usage.journal_expansion;
   const double relaxed =
-      std::clamp(recent / std::max(live * kHopelessShare, kBusyBytes) - 1, 0.0, 1.0);
+      std::clamp(recent / std::max(live * kSmallStoreShare, kBusyBytes) - 1, 0.0, 1.0);
   const double journal = std::min(
       std::max(at_rest, recent * std::lerp(1, kRelaxedJournalFactor, relaxed)), journal_max);
   const double garbage = live * std::lerp(kGarbageShare, kRelaxedGarbageShare, relaxed);
