@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::sim {
@@ -31,9 +32,10 @@ void DrawLoad(Chance& chance, Settings& settings) {
 }
 
 void DrawTransfers(Chance& chance, Settings& settings) {
-  constexpr size_t kLinkedGroupCountMax = 1;
   if (settings.level < kKnownLevel || chance.OneIn(2)) return;
-  settings.linked_group_count = std::min<size_t>(kLinkedGroupCountMax, chance.Between(2, 4));
+  settings.linked_group_count = wire::allows_several_groups ? chance.Between(2, 4) : 1;
+  // A transaction across groups has at most 1 MiB.
+  settings.value_size_max = std::min(settings.value_size_max, 32 * kKiB);
   settings.wallet_count = chance.Between(1, 3);
   if (chance.OneIn(2)) settings.requests[static_cast<size_t>(Request::kTransfer)] += 16;
 }

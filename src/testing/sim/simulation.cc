@@ -168,6 +168,15 @@ class Simulation {
     });
   }
 
+  // Without any request that would wait for them.
+  void AwaitEndOfTransactions() {
+    Await([this] {
+      const auto busy = std::ranges::find_if(cluster_.computes, &ComputeNode::HasTransactions);
+      return busy == cluster_.computes.end() ? ""
+                                             : (*busy)->name() + " keeps an intent or a delivery";
+    });
+  }
+
   void AwaitHealth() {
     Await([this, since = world_.now()] {
       if (world_.now() > since + kExileWaitMax && planner_.OnlyExileCanRepair()) {
@@ -218,6 +227,7 @@ class Simulation {
     AwaitHealth();
     AwaitAnswers();
     AwaitRoom();
+    if (world_.chance().OneIn(2)) AwaitEndOfTransactions();
     recorder_.EndLoss();
   }
 
@@ -441,6 +451,7 @@ class Simulation {
       if (!refused_) break;
       if (round == kRoundCountMax) world_.Fail("stuck: writes are still paced");
     }
+    AwaitEndOfTransactions();
     clients_.back()->ReadBack();
     AwaitAnswers();
     AwaitHealth();

@@ -40,6 +40,14 @@ bool ComputeNode::HasLog(uint32_t lane, RangeId range, Epoch epoch) const {
   return found;
 }
 
+bool ComputeNode::HasTransactions() const {
+  bool found = false;
+  for (const auto& lane : lanes_) {
+    lane->VisitLogs([&](const owner::Replicator& log) { found |= log.state().has_transactions(); });
+  }
+  return found;
+}
+
 void ComputeNode::Kill() {
   network_.Listen(host_, nullptr);
   if (process_) process_->Stop();
