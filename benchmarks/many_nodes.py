@@ -90,14 +90,14 @@ class Run(Fleet):
             size = max(len(keys) // 12 + 1, 100)  # One command makes its splits one at a time.
             with ThreadPoolExecutor(12) as pool:
                 list(pool.map(self.split, (keys[i:i + size] for i in range(0, len(keys), size))))
-            if step > 1:  # Copies follow an owner after 15 s, which costs less while they are few.
-                self.rest("spread", 17 if len(done) > count else 2)
+            self.note(f"split_into_{len(done)}", self.spent())
+            # Copies follow an owner after 15 s, which costs less while they are few.
+            self.rest("spread", 17 if len(done) > count else 2)
+            self.note(f"rest_with_{len(done)}", self.spent())
             if self.out["stuck"]:
                 self.note("unsettled", self.measure())
                 raise RuntimeError(f"the cluster does not settle with {len(done)} ranges")
-            print(f"{now() - self.began:6.1f} {len(done)} ranges", file=sys.stderr, flush=True)
         self.note("split_s", round(now() - began, 1))
-        self.note("spread_s", self.rest("spread", 8))
         self.note("layout", self.layout())
 
     def step_idle(self) -> None:
