@@ -63,6 +63,13 @@ TEST_F(SlowNodesTest, NothingMovesForOneStallOrWhereAllAreSlow) {
   EXPECT_EQ(trial.take_count, 0);
 }
 
+TEST_F(SlowNodesTest, OneJustBeyondTheBoundIsEmptiedToo) {
+  trial.distances["c1"] = 19ms;
+  trial.distances["c2"] = 22ms;
+  Serve(30s);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c2"));
+}
+
 TEST_F(SlowNodesTest, OneWhoseWritesAreStillInTimeKeepsItsRanges) {
   trial.distances["c1"] = 15ms;
   Serve(1min);

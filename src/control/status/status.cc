@@ -68,9 +68,7 @@ class Doctor {
     for (NodeStatus& node : status_.nodes) {
       node.ranges = range_counts_[node.member.name];
       node.is_witness =
-          node.draining && std::ranges::any_of(cluster_view.ranges, [&](const auto& view) {
-            return ReliesOnWitness(view, survey_, node.member.name);
-          });
+          node.draining && !RangesWitnessedBy(node.member.name, cluster_view, survey_).empty();
     }
     CountLinks();
     std::ranges::sort(status_.nodes, {}, NumericOrder);

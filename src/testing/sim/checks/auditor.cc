@@ -42,7 +42,8 @@ Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
     NodeAt(memory).set_watch([this, memory] {
       for (auto& [id, range] : ranges_) {
         CreditRegularMarks(range);
-        if (Refresh(range, memory)) Audit(range);
+        const bool has_freed_note = HasFreedNote(range, memory);
+        if (Refresh(range, memory) || has_freed_note) Audit(range);
       }
     });
     NodeAt(memory).set_mark_watch(
@@ -73,6 +74,13 @@ void Auditor::CreditRegularMarks(Range& range) {
     copy.marked = std::max(copy.marked, rank);
     copy.unmarked_burial.reset();
   }
+}
+
+bool Auditor::HasFreedNote(Range& range, size_t memory) {
+  const replica::Service* service = NodeAt(memory).service();
+  if (service == nullptr) return false;
+  const log::Rank noted = service->NoteOf(range.id).rank();
+  return std::exchange(range.copies[memory].noted, noted) > noted;
 }
 
 // Also the ranges within its keys of which nobody knows any more.
