@@ -172,6 +172,8 @@ The questions: how long does a machine stay slow, and so could a planner avoid i
 
 The next questions: does relieving a slow machine within a second gain what a replay of that trace says? With fewer witnesses, are earlier notes or shorter periods now worth their packets? And is one lane better than two?
 
+Then: does the planner come to rest on restless hosts once it stops refining the balance, and which slow machines does it still leave loaded?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |

@@ -219,7 +219,8 @@ void Planner::UpdatePaces(const Look& look) {
         pace.owned_since = look.now;
         const bool was_given = std::exchange(pace.given_to, std::nullopt) == view.route.owner;
         const std::optional<size_t> lane = look.LaneOf(pace.route.owner);
-        if (lane && !was_given) losing_lanes.insert(*lane);
+        if (lane && (!was_given || slow_nodes_.shunned(pace.route.owner.node)))
+          losing_lanes.insert(*lane);
       }
       pace.route = view.route;
       pace.busy_until = {};
@@ -232,7 +233,7 @@ void Planner::UpdatePaces(const Look& look) {
   }
   const size_t size = std::max({kBudgetSizeMin, look.division->piece_count(),
                                 look.cluster_view.ranges.size() / kBudgetDivisor});
-  budget_.Observe(look.now, static_cast<double>(losing_lanes.size()) / look.lanes.size(), size);
+  budget_.Observe(look.now, losing_lanes.size(), look.lanes.size(), size);
   if (traffic_.surged()) budget_.Fill();
 }
 
@@ -421,6 +422,7 @@ void Planner::SplitRanges(Look& look) {
     look.plan.splits.push_back(std::move(split));
     ++step_count;
     paces_.at(view.id()).busy_until = look.now + kStepTime;
+    paces_.at(view.id()).given_to.reset();
   }
   look.plan.hurried = look.now < cut_at_ + kCuttingTime && (hurried || step_count > 0);
 }
@@ -489,7 +491,9 @@ std::vector<LaneBalancer::Move> Planner::EvenByLoad(const Look& look, size_t cou
     return !is_cutting || look.now < paces_.at(view.id()).reshaped_at + kCuttingTime;
   };
   const LaneBalancer balancer = Weigh(look, nullptr, may_move);
-  const double relative_tolerance = Tolerance(traffic_);
+  const bool needs_room = is_cutting || !slow_nodes_.have_room();
+  const double relative_tolerance =
+      std::max(Tolerance(traffic_), needs_room ? 0 : budget_.tolerance());
   const double tolerance = relative_tolerance * balancer.MeanLoad();
   if (!balancer.IsUneven(tolerance)) return {};
   if (is_cutting || balancer.IsUneven(kToleranceMax * balancer.MeanLoad()))
@@ -539,13 +543,15 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];
-    // An orphan, or a range with a standby, weighs on the lane that will get it back, if any.
+    const Pace& pace = paces_.at(view.id());
+    // A range weighs on the lane that is to get it, or to get it back, if any.
     const auto home = look.HomeOf(view);
+    const LaneId& taker = view.takers.empty() ? view.route.owner : view.takers.front();
     const auto lane =
-        home ? home : look.LaneOf(view.takers.empty() ? view.route.owner : view.takers.front());
+        home ? home
+             : look.LaneOf(look.now < pace.busy_until ? pace.given_to.value_or(taker) : taker);
     if (!lane) continue;
     const std::vector<std::string>& replicas = view.route.range.replicas;
-    const Pace& pace = paces_.at(view.id());
     // A learner would have to start again.
     const bool movable =
         !home && CanMove(look, view) &&

@@ -17,8 +17,10 @@ constexpr Milliseconds kRiseMax = 20ms;
 constexpr double kSlowFactor = 2;
 constexpr double kSlowMsMin = 15;
 constexpr double kWellMsMin = 4;
-// At most one node in so many, which adds a fifth to the others' load.
-constexpr size_t kNodesPerShunned = 6;
+// At most one node in so many, which adds a quarter to the others' load.
+constexpr size_t kNodesPerShunned = 5;
+// With fewer nodes, one's load is too much for its neighbours.
+constexpr size_t kNodeCountMin = 10;
 // No node is added once the median one is this busy, and all return if it is that busy.
 constexpr double kBusyShareToShunMax = 0.5;
 constexpr double kBusyShareMax = 0.6;
@@ -59,7 +61,9 @@ void SlowNodes::Measure(Instant now, const ClusterState& state, const Survey& su
       node.round_trip_ms += weight(memory) * rise;
     };
     node.in_use = sample.round_trip > 0ms && !node.shunned_at;
-    node.in_use ? follow(sample.round_trip, kRoundTripMemory) : follow(sample.survey, kLongMemory);
+    node.shun_count *= 1 - weight(kShunTime);
+    node.in_use ? follow(sample.round_trip, kRoundTripMemory)
+                : follow(sample.survey, kLongMemory * std::pow(std::max(node.shun_count, 1.0), 2));
     node.busy_share = std::lerp(node.busy_share, sample.busy_share, weight(kLongMemory));
   }
 }
@@ -81,7 +85,9 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
   has_headroom &= busy_share <= kBusyShareMax;
   // If the rest could not carry the load, shunning again at once would only overload them again.
   if (!has_headroom) rests_until_ = now + kRestTime;
-  const size_t count_max = has_headroom ? nodes_.size() / kNodesPerShunned : 0;
+  have_room_ = has_headroom && busy_share <= kBusyShareToShunMax;
+  const size_t count_max =
+      has_headroom && nodes_.size() >= kNodeCountMin ? nodes_.size() / kNodesPerShunned : 0;
   size_t count = 0;
   Node* slowest = nullptr;
   Node* spare = nullptr;
@@ -102,10 +108,12 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
   if (slowest == nullptr || now < rests_until_) return;
   if (spare != nullptr && kSlowFactor * spare->round_trip_ms <= slowest->round_trip_ms) {
     spare->shunned_at.reset();
-  } else if (count == count_max || busy_share > kBusyShareToShunMax) {
+  } else if (count == count_max || !have_room_) {
     return;
   }
   slowest->shunned_at = now;
+  slowest->round_trip_ms = std::min(slowest->round_trip_ms, kSlowFactor * kSlowMsMin);
+  ++slowest->shun_count;
 }
 
 }  // namespace weir::control

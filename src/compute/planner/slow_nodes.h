@@ -17,6 +17,8 @@ class SlowNodes {
   // `has_headroom` says that most lanes keep up with their input.
   void Observe(Instant now, const ClusterState& state, const Survey& survey, bool has_headroom);
   bool shunned(const std::string& node) const;
+  // Whether most nodes could take more load.
+  bool have_room() const { return have_room_; }
 
  private:
   // The figures are smoothed.
@@ -26,6 +28,7 @@ class SlowNodes {
     double busy_share = 0;  // Of its busiest lane.
     bool in_use = false;
     std::optional<Instant> shunned_at;
+    double shun_count = 0;  // It fades. Each one makes that drift slower.
   };
 
   void Measure(Instant now, const ClusterState& state, const Survey& survey);
@@ -35,6 +38,7 @@ class SlowNodes {
   std::map<std::string, Node> nodes_;
   Instant observed_at_;
   Instant rests_until_;
+  bool have_room_ = true;
 };
 
 }  // namespace weir::control

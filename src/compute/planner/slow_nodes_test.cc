@@ -76,17 +76,18 @@ TEST_F(SlowNodesTest, OneWhoseWritesAreStillInTimeKeepsItsRanges) {
   EXPECT_EQ(trial.take_count, 0);
 }
 
-TEST_F(SlowNodesTest, OnlyASixthAreEmptiedAndARecoveredOneYieldsItsPlace) {
-  trial.distances["c1"] = trial.distances["c2"] = trial.distances["c3"] = 45ms;
+TEST_F(SlowNodesTest, OnlyAFifthAreEmptiedAndARecoveredOneYieldsItsPlace) {
+  trial.distances["c1"] = trial.distances["c2"] = trial.distances["c3"] = trial.distances["c5"] =
+      45ms;
   Serve(5s);
   trial.distances["c4"] = 30ms;
   Serve(1min);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3"));
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3", "c5"));
   trial.distances["c1"] = 3ms;
   Serve(5s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3")) << "its spell may go on";
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3", "c5")) << "its spell may go on";
   Serve(15s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3", "c4"));
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3", "c4", "c5"));
 }
 
 TEST_F(SlowNodesTest, ARecoveredNodeTakesAllRangesOfTheNextSlowOneAndNoOthers) {
@@ -118,7 +119,22 @@ TEST_F(SlowNodesTest, RangesThatMakeEveryOwnerSlowMoveSeldom) {
     Serve(kLookPause);
     change_count += trial.At(key).route.owner.node != owner;
   }
-  EXPECT_LE(change_count, 60);
+  EXPECT_LE(change_count, 25);
+}
+
+TEST_F(SlowNodesTest, ANodeThatIsSlowToTakeItsRangesIsGivenNoSecondShare) {
+  trial.distances["c1"] = 45ms;
+  Serve(5s);
+  trial.distances["c1"] = 3ms;
+  Serve(30s);
+  trial.distances["c2"] = 45ms;
+  size_t take_count = 0;
+  for (const Instant end = trial.now + 2s; trial.now < end;) {
+    for (const auto& [start, range] : trial.ranges) trial.Use(start, 1250);
+    trial.now += kLookPause;
+    take_count += trial.planner.Decide(trial.now, trial.state, trial.TakeSurvey()).takes.size();
+  }
+  EXPECT_EQ(take_count, trial.CountByNode().at("c2"));
 }
 
 TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
