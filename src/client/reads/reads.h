@@ -52,8 +52,11 @@ class Reads {
     return sizeof(Asked<Request, Callback>) <= kRoomSize;
   }
 
-  // Whose read is being started. A job must keep it, as it changes between the job's calls.
-  wire::ReadingParty party() const { return {dispatcher_.party()}; }
+  // Whose read is being started. A job must keep it, as it changes between the job's calls. A
+  // program's reads must count against late writes and wait for locks, whatever number it gives.
+  wire::ReadingParty party() const {
+    return {dispatcher_.party() == wire::kBystander ? 0 : dispatcher_.party()};
+  }
   io::Loop& loop() { return loop_; }
   Locator& locator() { return dispatcher_.locator(); }
   FreezeGate& freeze_gate() { return freeze_gate_; }
@@ -104,7 +107,7 @@ class Reads {
       waits_for_bulk_ = true;
       if constexpr (requires { request_.freeze; }) {
         // Other ranges' writes are being held meanwhile.
-        waits_for_bulk_ = !request_.freeze && request_.drain.value.id == 0;
+        waits_for_bulk_ = !request_.freeze && !request_.drains();
         if (!waits_for_bulk_) patience_ = {10ms, 500ms};
       }
     }

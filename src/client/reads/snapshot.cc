@@ -226,8 +226,11 @@ void Snapshot::Hold(const std::string& key) {
   if (by_lane_) return HoldLane(key);
   const bool watch = phase_ == Phase::kWatch;
   const bool freeze = phase_ == Phase::kFreeze;
-  wire::Hold hold{
-      .freeze = freeze, .watch = watch, .stop = stop_, .party = scope_.party, .drain = {drain_}};
+  wire::Hold hold{.freeze = freeze,
+                  .watch = watch,
+                  .stop = phase_ == Phase::kDrain ? wire::TimeStop() : stop_,
+                  .party = scope_.party,
+                  .drain = {drain_}};
   if (!watch) NameKeys(key, hold);
   reads_.Ask(key, hold,
              [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
@@ -282,7 +285,7 @@ void Snapshot::HoldLane(const std::string& key) {
   reads_.Ask(key,
              wire::HoldLane{.interval = scope_.interval,
                             .freeze = freeze,
-                            .stop = stop_,
+                            .stop = phase_ == Phase::kDrain ? wire::TimeStop() : stop_,
                             .party = scope_.party,
                             .drain = {drain_}},
              [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,

@@ -248,12 +248,39 @@ void ServedRange::ExpireOnceConfirmed(rpc::ReplyTo to) {
   });
 }
 
+bool ServedRange::MeetsLocks(rpc::ReplyTo to, const wire::Hold& request) {
+  const wire::Drain& drain = request.drain.value;
+  if (request.freeze) lock_waits_.EndDrain(drain.id);
+  if (locks().empty() && !request.drains()) return false;
+  LockWaits::Keys keys = LockWaits::KeysOf(request);
+  const bool are_locked = lock_waits_.AreLocked(keys);
+  if (request.drains()) {
+    const wire::Hold::Reply reply{.route = route(), .met_locks = {are_locked}};
+    lock_waits_.Await(std::move(keys), drain, [&server = lane_.server, to, reply](Code code) {
+      code == Code::kOk ? server.Reply(to, reply) : server.Fail(to, code);
+    });
+    return true;
+  }
+  if (are_locked && request.freeze) {
+    lane_.server.Fail(to, Code::kRetry, wire::Hold::kLocked);
+  } else if (are_locked) {
+    lock_waits_.Await(std::move(keys), {},
+                      [&server = lane_.server, to,
+                       again = ServingAgain(to, request, log_.range().bounds)](Code code) mutable {
+                        code == Code::kBusy ? server.Fail(to, code, wire::Hold::kLocked)
+                                            : again(code == Code::kOk);
+                      });
+  }
+  return are_locked;
+}
+
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
-  if (pass == Pass::kFirst && !request.route_only && !request.watch &&
+  if (pass == Pass::kFirst && !request.route_only && !request.watch && !request.drains() &&
       NeedsTimeToHold(request.freeze, request.stop)) {
     return AwaitTimeToHold(request.freeze, request.stop,
                            ServingAgain(to, request, log_.range().bounds));
   }
+  if (!request.route_only && (request.freeze || !request.watch) && MeetsLocks(to, request)) return;
   wire::Hold::Reply reply{stamp(), route()};
   if (!request.route_only && reply.at.position == kHidden)
     return lane_.server.Fail(to, Code::kRetry, kWhyHidden);

@@ -5,6 +5,7 @@
 #include "compute/owner/feed/range_feed.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
+#include "compute/owner/reads/lock_waits.h"
 #include "compute/owner/reads/pins.h"
 #include "compute/owner/replication/reconfigurer.h"
 #include "compute/owner/replication/start_watch.h"
@@ -73,6 +74,7 @@ class ServedRange {
 
   KeyUses::Range& uses() { return uses_; }
   Locks& locks() { return writes_.locks(); }
+  LockWaits& lock_waits() { return lock_waits_; }
   RangeTime& time() { return time_; }
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
@@ -90,6 +92,8 @@ class ServedRange {
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
   template <class Message>
   void ReplyOnceCommitted(rpc::ReplyTo to, Message reply, rpc::Code otherwise = rpc::Code::kRetry);
+  // True if the hold has been refused, or now waits.
+  bool MeetsLocks(rpc::ReplyTo to, const wire::Hold& request);
   void ExpireOnceConfirmed(rpc::ReplyTo to);
   Reads<wire::Lookup>::Done CheckingDeadline(Item to);
   Reads<wire::Lookup>::Done CheckingUnexpired(Item to);
@@ -107,6 +111,7 @@ class ServedRange {
   RangeTime time_;
   Writes writes_;
   Holds holds_;
+  LockWaits lock_waits_{lane_.loop, locks()};
   Pins pins_;
   Reconfigurer reconfigurer_;
   StartWatch start_watch_;

@@ -33,7 +33,10 @@ json NodeJson(const NodeStatus& node) {
     value.update({{"writes_per_s", rates->writes},
                   {"late_writes_per_s", rates->late_writes},
                   {"refused_writes_per_s", rates->refused_writes},
-                  {"reads_per_s", rates->reads}});
+                  {"reads_per_s", rates->reads},
+                  {"failed_guards_per_s", rates->failed_guards},
+                  {"aborts_per_s", rates->aborts},
+                  {"lock_waits_per_s", rates->lock_waits}});
   }
   return value;
 }

@@ -301,6 +301,8 @@ struct Hold {
   Since<14, std::string, IfUnknown::kOmit> listed;
   Since<14, Drain, IfUnknown::kOmit> drain;
   WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys, listed, drain)
+
+  bool drains() const { return !freeze && drain.value.id != 0; }
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
@@ -333,6 +335,8 @@ struct HoldLane {
   ReadingParty party;
   Since<14, Drain, IfUnknown::kOmit> drain;
   WEIR_FIELDS(key, interval, freeze, stop, party, drain)
+
+  bool drains() const { return !freeze && drain.value.id != 0; }
 };
 
 // Only keys inside the bounds may be read at the position.

@@ -75,11 +75,14 @@ class ChangeFinder {
       if (full()) return Step::kStop;
       log::Entry entry;
       if (!coder.Get(reader, entry)) return Step::kMalformed;
+      const bool may_stop = read_.stops_at_link.value && entry.is_linked() && index >= had_count;
+      if (may_stop && LocksKeys(entry)) return StopAtLink();
       bool is_first = true;
       for (uint32_t i = 0; i < entry.write.mutation_count; ++i) {
         log::Mutation mutation;
         if (!reader(mutation)) return Step::kMalformed;
         if (index < had_count || !read_.interval.Contains(mutation.key)) continue;
+        if (may_stop) return StopAtLink();
         Add({.kind = mutation.value ? Change::Kind::kPut : Change::Kind::kErase,
              .key = mutation.key,
              .value = mutation.value.value_or(""),
@@ -88,6 +91,21 @@ class ChangeFinder {
       }
     }
     return Step::kGoOn;
+  }
+
+  // The transaction may be acknowledged before its changes are here, so later writes may come
+  // first.
+  bool LocksKeys(const log::Entry& entry) const {
+    log::Intent intent;
+    return entry.kind == log::Entry::Kind::kOpen && Decode(entry.bodies, intent) &&
+           std::ranges::any_of(intent.locks, [this](const log::Lock& lock) {
+             return lock.mode != log::Lock::Mode::kRead && read_.interval.Contains(lock.key);
+           });
+  }
+
+  Step StopAtLink() {
+    found_.at_link = true;
+    return Step::kStop;
   }
 
   Step VisitClear(std::string_view body) {
