@@ -333,6 +333,8 @@ bool Pipeline::WasGivenUp(Number number) {
 
 bool Pipeline::LetsWritesPass(Number number) const {
   const Slot& slot = window_.at(number);
+  // The store orders transactions across groups only within a party.
+  if (number < party_since_) return slot.is_write() && slot.state == State::kDone;
   // Once the leader has failed, the riders ahead of this one may be reading the store.
   if (slot.state == State::kRiding) {
     const Slot& leader = window_.at(LeaderOf(number));
@@ -443,6 +445,7 @@ void Pipeline::ChangeParty() {
   const bool was_patient = patient_;
   SetPatient(false);
   party_ = loop_.Random();
+  party_since_ = window_.end_number();
   SetPatient(was_patient);
 }
 
