@@ -334,7 +334,22 @@ void Writes::Enqueue(Kept kept) {
   kept->queued = lane_.clocks.Now();
   if (NeedsClocks(*kept) && std::exchange(asked_since_, kept->queued) != kept->queued)
     time_.clocks().AskSince(kept->queued);
+  if (named->second->stage != Stage::kDue) ReadAhead(*named->second, *kept);
   named->second->queue.Push(std::move(kept));
+}
+
+void Writes::ReadAhead(Group& group, const Attempt& write) {
+  const Operation& step = write.steps.front();
+  const bool is_in_next_batch = group.queue.size() - group.batch_size < kBatchKeyCountWanted;
+  if (write.steps.size() > 1 || !wire::ReadsKey(step) || Values::Entry(step).needs_bytes() ||
+      !is_in_next_batch || !log_.serving() || group.values().Find(step.key) != nullptr ||
+      keys_.recent_keys().MayHaveChanged(write.hash, log_.commit())) {
+    return;
+  }
+  if (auto done = group.reads_ahead.Add(step.key, log_.commit())) {
+    keys_.recent_keys().Watch();
+    LookUp(write.first_key(), /*presence_only=*/true, std::move(done));
+  }
 }
 
 void Writes::TurnAway(const Attempt& write, Code code, Refusal why) {
@@ -530,6 +545,7 @@ void Writes::StartReads(Group& batch) {
   const std::span<Values::Entry> entries = batch.values().entries();
   // The extra one keeps the batch open, should a read fail at once.
   ++batch.reads_pending;
+  const bool is_first = batch.reads_started == 0;
   while (batch.failure == Code::kOk && !batch.reading.spoiled() &&
          batch.reads_started < entries.size() && batch.reads_pending <= kPendingReadCountMax) {
     Values::Entry& entry = entries[batch.reads_started++];
@@ -542,17 +558,23 @@ void Writes::StartReads(Group& batch) {
       const bool is_disputed = result.code == Code::kDamaged && entry.only_erased();
       is_disputed ? writes.ReadPresence(batch, entry) : writes.OnRead(batch, entry, result);
     };
-    const uint64_t hash = batch.queue.front()->first_key().HashOf(entry.key());
-    lookups_.Start(log_,
-                   {.point = {.at = PinnedPosition(log_)},
-                    .key = entry.key(),
-                    .presence_only = !entry.needs_bytes(),
-                    .slack = SlackOf(hash),
-                    .for_write = true},
-                   Reads<wire::Lookup>::Confirm::kNo, on_read, /*session=*/0,
-                   {&batch, Group::Foresee});
+    const HashedKey key{entry.key(), batch.queue.front()->first_key().HashOf(entry.key())};
+    if (entry.needs_bytes() || !batch.reads_ahead.HandOver(key, keys_.recent_keys(), on_read))
+      LookUp(key, /*presence_only=*/!entry.needs_bytes(), on_read, {&batch, Group::Foresee});
   }
+  if (is_first) batch.reads_ahead.Clear();
   if (--batch.reads_pending == 0) Resume(batch, Stage::kReading);
+}
+
+void Writes::LookUp(const HashedKey& key, bool presence_only, Reads<wire::Lookup>::Done done,
+                    Reads<wire::Lookup>::Subject subject) {
+  lookups_.Start(log_,
+                 {.point = {.at = PinnedPosition(log_)},
+                  .key = key.key,
+                  .presence_only = presence_only,
+                  .slack = SlackOf(key.hash),
+                  .for_write = true},
+                 Reads<wire::Lookup>::Confirm::kNo, std::move(done), /*session=*/0, subject);
 }
 
 void Writes::OnRead(Group& batch, Values::Entry& entry, const Reads<wire::Lookup>::Result& result) {

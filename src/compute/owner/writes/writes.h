@@ -19,6 +19,7 @@
 #include "compute/owner/writes/clear_limit.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/key_states.h"
+#include "compute/owner/writes/reads_ahead.h"
 #include "compute/owner/writes/siding.h"
 #include "compute/owner/writes/transaction.h"
 
@@ -118,6 +119,7 @@ class Writes final : Siding::Host {
     Values shared_values;
     KeyStates::Reading reading;
     Quota::Charge value_memory;
+    ReadsAhead reads_ahead;  // For the next batch.
   };
 
   Kept Keep(Attempt& write) { return shared_.attempts.Make(std::move(write)); }
@@ -134,6 +136,7 @@ class Writes final : Siding::Host {
   bool AwaitsPredecessor(const Attempt& write) const;
   void Queue(Attempt& write);
   void Enqueue(Kept kept) override;
+  void ReadAhead(Group& group, const Attempt& write);
   void TurnAway(const Attempt& write, rpc::Code code, Refusal why);
   void Fail(const Attempt& write, rpc::Code code, std::string_view detail);
   void LogRefusal(const Attempt& write);
@@ -157,6 +160,8 @@ class Writes final : Siding::Host {
   bool MayReadAtOnce(Group& batch);
   void RefuseBatch(Group& batch, size_t size);
   void StartReads(Group& batch);
+  void LookUp(const HashedKey& key, bool presence_only, Reads<wire::Lookup>::Done done,
+              Reads<wire::Lookup>::Subject subject = {});
   void OnRead(Group& batch, Values::Entry& entry, const Reads<wire::Lookup>::Result& result);
   void ReadPresence(Group& batch, Values::Entry& entry);
   // Decides the batch's writes, from the stage in which it has waited.
