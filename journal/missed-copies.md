@@ -78,6 +78,7 @@ So a range could move wholly while the port was cut off, and its old nodes resta
 
 A node gives the list of all memory nodes as the set of whatever it has forgotten. It cannot start without etcd, so it has that list. A set's quorum is now all but one of its members, which for three or four is the same as before.
 So the port needs no new case: that set counts like any freed one, until a quorum of it has answered, or etcd has had 3 s to tell of the move. It counts only if the port was not watching when the node started.
+If two other nodes are silent just then, the port has exceptions for those 3 s, although no range may need them.
 
 The same reading found a second hole. A port that had no Redis clients dated its first exceptions from its last sign of life, and a new proxy from its start. By then the range could have left the missed nodes for some that the port had never heard of, so its owner saw no silence.
 The model had assumed that away. Exceptions now always date from when the port last reached all ranges, or last knew all nodes.

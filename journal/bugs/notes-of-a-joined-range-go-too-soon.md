@@ -31,3 +31,4 @@ Another developer (a model) read the fix and its follow-up, and found no fault. 
 The audit credits less than the planner waits for. The follow-up, for a copy that comes back, had no test and now has one.
 
 The simulator now leaves regular marks while such notes wait, and audits a range whenever one of its notes is freed. At other times it leaves none, as they would only make old disks easier to notice.
+That has not made the random runs sharp: with the wait for marks removed, 2,500 seeds still passed. They seldom join a range while a member lacks its seal. So `SpentNotesTest` remains the only test of the wait.
