@@ -103,7 +103,7 @@ def test_an_etcd_that_is_restored_from_a_rivals_backup_stops_no_node(new_cluster
     assert cluster.patient().get("z") == b"new"
 
 
-def test_folders_of_a_clone_that_had_a_recovery_retire_no_node_of_the_original(new_cluster, tmp_path):
+def test_a_clones_recovery_retires_no_node_of_the_original(new_cluster, tmp_path):
     cluster = new_cluster
     cluster.up(compute_args="--fixed-replicas")
     cluster.patient().set("z", "old")
