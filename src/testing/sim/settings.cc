@@ -38,6 +38,8 @@ void DrawTransfers(Chance& chance, Settings& settings) {
   settings.value_size_max = std::min(settings.value_size_max, 32 * kKiB);
   settings.wallet_count = chance.Between(1, 3);
   if (chance.OneIn(2)) settings.requests[static_cast<size_t>(Request::kTransfer)] += 16;
+  for (const Phase phase : {Phase::kPreparing, Phase::kDeciding, Phase::kClosing})
+    settings.ambush_odds[static_cast<size_t>(phase)] *= 8;
 }
 
 void DrawNodes(Chance& chance, Settings& settings) {

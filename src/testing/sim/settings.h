@@ -55,6 +55,9 @@ enum class Phase : uint8_t {
   kJoining,      // A lane has won the range below, and has logged the join.
   kJoined,       // That record has committed.
   kBuried,       // A replica of the upper range has given up its copy.
+  kPreparing,    // An owner has logged an intent. These last three are far more frequent.
+  kDeciding,     // One has logged a decision.
+  kClosing,      // One has logged the close of an intent.
   kCount,
 };
 

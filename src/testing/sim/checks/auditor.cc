@@ -135,6 +135,14 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
   if (log.state().sealed != 0 && !std::exchange(reign.sealed, true)) {
     Announce(Phase::kSealing, range, compute, std::nullopt);
   }
+  const size_t intent_count = std::exchange(reign.intent_count, log.state().intents.size());
+  if (intent_count != reign.intent_count) {
+    const Phase phase = intent_count < reign.intent_count ? Phase::kPreparing : Phase::kClosing;
+    Announce(phase, range, compute, std::nullopt);
+  }
+  const size_t delivery_count = std::exchange(reign.delivery_count, log.state().deliveries.size());
+  if (delivery_count < reign.delivery_count)
+    Announce(Phase::kDeciding, range, compute, std::nullopt);
   WatchKeys(range, reign, log);
 }
 

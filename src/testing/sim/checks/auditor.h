@@ -67,6 +67,8 @@ class Auditor {
     bool has_served = false;
     Bounds first_keys;  // With those of its join.
     Bounds keys;        // At the end of its log.
+    size_t intent_count = 0;
+    size_t delivery_count = 0;
     PinTimes pins_due;  // When this owner must have ended each.
   };
 

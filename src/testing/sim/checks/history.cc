@@ -60,8 +60,7 @@ std::string DescribeOutcome(const Step& step) {
 
 bool Call::MustPrecede(const Call& later) const {
   const bool is_given_up = given_up < later.began && !failed();
-  const bool is_chained = client == later.client && (end == End::kDone || !later.failed()) &&
-                          (party == later.party || (!spans_groups && !later.spans_groups));
+  const bool is_chained = IsInLineWith(later) && (end == End::kDone || !later.failed());
   if (!is_given_up && !is_chained) return false;
   return std::ranges::any_of(steps, [&](const Step& own) {
     return own.writes() && std::ranges::any_of(later.steps, [&](const Step& other) {

@@ -67,12 +67,19 @@ struct Call {
   Tick given_up = kNever;
   Duration end_time = Duration::max();
   uint64_t party = 0;
-  bool spans_groups = false;  // Its client then keeps it in order only with those of its party.
+  bool spans_groups = false;
+  // It spans groups, or may wait in its client behind a write that does. It then keeps its order
+  // only with the writes of its party.
+  bool takes_turns = false;
 
   // Whether it has changed nothing, because of its last step.
   bool failed() const {
     return end == End::kDone && !steps.empty() && steps.back().kind == Operation::Kind::kCheck &&
            !steps.back().applied;
+  }
+  bool IsInLineWith(const Call& later) const {
+    return client == later.client &&
+           (party == later.party || (!takes_turns && !later.spans_groups));
   }
   // Whether its writes can no longer land once a call that began later has taken effect.
   bool MustPrecede(const Call& later) const;

@@ -158,11 +158,21 @@ size_t Recorder::Begin(const Caller& caller, std::vector<Step> steps) {
   const bool spans_groups = std::ranges::any_of(steps, [&](const Step& step) {
     return GroupOf(history_.keys[step.key]) != GroupOf(history_.keys[steps.front().key]);
   });
+  std::erase_if(taking_turns_,
+                [this](size_t index) { return history_.calls[index].end != Call::End::kUnknown; });
+  const auto is_own = [&](size_t index) {
+    return history_.calls[index].client == caller.client &&
+           history_.calls[index].party == caller.party;
+  };
+  const bool takes_turns = std::ranges::any_of(steps, &Step::is_logged) &&
+                           (spans_groups || std::ranges::any_of(taking_turns_, is_own));
+  if (takes_turns) taking_turns_.push_back(history_.calls.size());
   history_.calls.push_back({.client = caller.client,
                             .began = ++tick_,
                             .steps = std::move(steps),
                             .party = caller.party,
-                            .spans_groups = spans_groups});
+                            .spans_groups = spans_groups,
+                            .takes_turns = takes_turns});
   answered_.push_back(false);
   if (world_.trace() != Trace::kNothing) {
     world_.Note("{}", history_.Describe(history_.calls.back()));

@@ -139,6 +139,7 @@ class Recorder {
   bool allows_damage_ = false;
   std::map<uint32_t, Tick> refused_for_clocks_;  // When a write last was, by its client.
   std::vector<bool> answered_;
+  std::vector<size_t> taking_turns_;               // The calls that may still be doing so.
   std::map<size_t, Duration> earliest_due_times_;  // By the call's index.
   std::vector<Snapshot> snapshots_;
   std::vector<size_t> value_sizes_{0};
