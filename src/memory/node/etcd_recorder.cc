@@ -23,8 +23,8 @@ constexpr Duration kSpacingMax = 20ms;
 Counter asked_marks("weir_journal_asked_marks_total",
                     "Marks sent to etcd because writes waited that no third copy held");
 
-const absl::Status& StatusOf(const absl::Status& status) { return status; }
-const absl::Status& StatusOf(const auto& result) { return result.status(); }
+absl::Status StatusOf(const absl::Status& status) { return status; }
+absl::Status StatusOf(const auto& result) { return result.status(); }
 
 auto Patiently(Duration patience, const auto& call) {
   const Instant deadline = Now() + patience;
