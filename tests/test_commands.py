@@ -78,6 +78,8 @@ SUCCESSES = [
     ("SETNX @s one", ":1"), ("SETNX @s two", ":0"), ("GETSET @s two", "one"),
     ("SET @s three IFNE two", "$-1"), ("SET @s three IFNE one", "+OK"),
     ("DELIFEQ @s two", ":0"), ("DELIFEQ @s three", ":1"), ("DELIFEQ @s ''", ":0"),
+    ("SET @x 1", "+OK"), ("DELEX @x IFEQ 2", ":0"), ("delex @x ifeq 1", ":1"), ("DELEX @x", ":0"),
+    ("SET @x 1", "+OK"), ("DELEX @x", ":1"),
     ("SET @s four IFNE four GET", "$-1"), ("GETDEL @s", "four"), ("GETDEL @s", "$-1"),
     ("GETSET @s ''", "$-1"), ("MSETNX @a 1 @s 2", ":0"), ("EXISTS @a", ":0"),
     ("MSETNX @a 1 @b 2 @a 3", ":1"), ("MGET @a @b @s", ["3", "2", ""]),
@@ -89,6 +91,7 @@ SUCCESSES = [
     ("SET @r xyz", "+OK"), ("GETRANGE @r 1 1", "y"), ("APPEND @e ''", ":0"), ("EXISTS @e", ":1"),
 ]
 FAILURES = [
+    ("DELEX @n IFNE 1", "-ERR syntax error: the only option of DELEX is IFEQ value"),
     ("INCR @text", NOT_AN_INTEGER), ("INCR @padded", NOT_AN_INTEGER),
     ("INCR @empty", NOT_AN_INTEGER), ("INCRBY @n 1.5", NOT_AN_INTEGER),
     ("INCRBY @n +1", NOT_AN_INTEGER), ("INCRBY @n 9223372036854775808", NOT_AN_INTEGER),
