@@ -436,6 +436,7 @@ wire::OwnedRange ServedRange::Report() const {
   }
   if (const Follower* learner = log_.learner()) report.learner = learner->peer().name();
   report.differences = comparer_.differences();
+  report.stuck_transactions = {writes_.StuckTransactions()};
   return report;
 }
 

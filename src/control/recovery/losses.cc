@@ -274,6 +274,23 @@ absl::Status Failure(const Reopening& reopening, const absl::Status& cause) {
       std::string(cause.message()), reopening.cramped.empty() ? "" : ".", LackOfRoom(reopening)));
 }
 
+// The other ranges know only of those that they still wait for.
+std::string CutTransactions(const Bounds& keys, const Survey& survey) {
+  std::string lines;
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& range : lane.reply->ranges) {
+      for (const auto& [own_key, other_key] : range.stuck_transactions.value) {
+        if (keys.Contains(other_key))
+          lines += fmt::format("\n  {} with {}", Printable(other_key), Printable(own_key));
+      }
+    }
+  }
+  return " A transaction across groups may be left in part, if its share here was among the lost "
+         "writes." +
+         (lines.empty() ? "" : " So may these, which were under way:" + lines);
+}
+
 // One reopening on its way. It ends as Cancelled if a copy has changed since the plan.
 class Order {
  public:
@@ -309,7 +326,10 @@ class Order {
     const ReopeningStage stage =
         StageOf(take_, lane_id_, console_.survey(), console_.cluster_view());
     if (stage.outdated) return absl::CancelledError();
-    if (!lane_id_) recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_));
+    if (!lane_id_) {
+      recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_) +
+                         CutTransactions(reopening_.bounds, console_.survey()));
+    }
     if (stage.served != nullptr) {
       WEIR_TRY(WriteRoutes(console_.etcd(), {stage.served, 1}));
       return console_.CommitUnderLock({key});

@@ -570,6 +570,17 @@ struct Difference {
   WEIR_FIELDS(keys, nodes)
 };
 
+// One of a range's intents or deliveries that has lasted for over a second.
+struct StuckTransaction {
+  static constexpr size_t kCountMax = 100;  // Of one range.
+
+  std::string own_key;
+  std::string other_key;  // Of the group that it waits for.
+  WEIR_FIELDS(own_key, other_key)
+
+  bool operator==(const StuckTransaction&) const = default;
+};
+
 struct OwnedRange {
   Route route;  // Without replicas until a take-over has adopted a log.
   bool serving = false;
@@ -598,9 +609,10 @@ struct OwnedRange {
   // The silent last owner for which the take-over waits without limit; empty if there is none.
   Since<13, std::string, IfUnknown::kOmit> awaited_owner;
   Since<14, log::Phase, IfUnknown::kOmit> phase;
+  Since<14, std::vector<StuckTransaction>, IfUnknown::kOmit> stuck_transactions;
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
               differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner,
-              phase)
+              phase, stuck_transactions)
 };
 
 // Since the lane started.

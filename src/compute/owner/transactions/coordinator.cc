@@ -183,10 +183,8 @@ void Coordinator::OnAnswer(const wire::IntentCall& call, Code code, std::string_
     if (call.kind == Kind::kPrepare) {
       if (code == Code::kOk || code == Code::kLost)
         Abort(call.intent, wire::FirstKeyOf(call.operations));
-    } else if (code != Code::kOk) {
-      Deliver(call.intent);
-    } else if (log_.state().deliveries.Has(call.intent)) {
-      log_.AppendEntry({.kind = log::Entry::Kind::kForget, .id = call.intent}, {});
+    } else {
+      OnFinished(call.intent, code);
     }
     return;
   }
@@ -198,6 +196,15 @@ void Coordinator::OnAnswer(const wire::IntentCall& call, Code code, std::string_
   if (call.kind == Kind::kPrepare) OnVote(*transaction, part, code, body);
   if (stage == Stage::kIdle) running_.erase(call.intent);
   Advance(*transaction);
+}
+
+void Coordinator::OnFinished(log::IntentId intent, Code code) {
+  stuck_.erase(intent);
+  if (!log_.state().deliveries.Has(intent)) return;
+  if (code == Code::kOk)
+    return log_.AppendEntry({.kind = log::Entry::Kind::kForget, .id = intent}, {});
+  stuck_.insert(intent);
+  Deliver(intent);
 }
 
 void Coordinator::OnVote(Transaction& transaction, uint32_t part, Code code,

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <set>
 #include <string>
 
 #include "common/base/fifo.h"
@@ -92,6 +93,8 @@ class Coordinator final : Messenger::Listener {
   }
   // It sends nothing from now on.
   void Stop();
+  // The deliveries that have had to be sent anew.
+  const std::set<log::IntentId>& stuck() const { return stuck_; }
 
  private:
   using Stage = Transaction::Stage;
@@ -108,6 +111,7 @@ class Coordinator final : Messenger::Listener {
   void Abort(log::IntentId intent, std::string_view key);
   void Deliver(log::IntentId intent);
   void OnAnswer(const wire::IntentCall& call, rpc::Code code, std::string_view body) override;
+  void OnFinished(log::IntentId intent, rpc::Code code);
   void OnVote(Transaction& transaction, uint32_t part, rpc::Code code, std::string_view body);
   void AskWitnesses();
 
@@ -118,6 +122,7 @@ class Coordinator final : Messenger::Listener {
   absl::flat_hash_map<log::IntentId, Running> running_;
   Fifo<std::pair<Position, log::IntentId>> undelivered_;  // Until they commit.
   Fifo<std::pair<Instant, uint64_t>> unwitnessed_;  // When they had all votes, and their tags.
+  std::set<log::IntentId> stuck_;
   bool asks_witnesses_ = false;
   bool stopped_ = false;
   Buffer operations_;

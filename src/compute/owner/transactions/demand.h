@@ -25,6 +25,8 @@ struct Demand {
 
   Kind kind = Kind::kRead;
   Rank rank = 0;
+  // Prepares up to this rank may pass it, though they are younger.
+  Rank yields_to = 0;
   absl::InlinedVector<Key, 2> keys;  // In order.
   std::optional<Bounds> interval;    // In place of those. A kWrite needs it all to itself.
   // A write lands behind its client's additions below this floor, which may have ended as unknown.

@@ -20,8 +20,10 @@ void Inquirer::AskForWaiters() {
 }
 
 void Inquirer::AskAboutOld() {
-  for (const log::IntentId id : std::exchange(old_, state_.intents.ids())) {
-    if (state_.intents.Has(id) && !asked_.contains(id)) Ask(state_.intents.At(id), UINT64_MAX);
+  stuck_ = std::exchange(old_, state_.intents.ids());
+  std::erase_if(stuck_, [this](log::IntentId id) { return !state_.intents.Has(id); });
+  for (const log::IntentId id : stuck_) {
+    if (!asked_.contains(id)) Ask(state_.intents.At(id), UINT64_MAX);
   }
   if (!old_.empty()) age_timer_.After(kAgePeriod);
 }

@@ -23,6 +23,8 @@ class Inquirer final : Messenger::Listener {
     if (!age_timer_.armed()) age_timer_.After(kAgePeriod);
   }
   void Stop();
+  // They were open for a whole period, and may still be.
+  const std::vector<log::IntentId>& stuck() const { return stuck_; }
 
  private:
   static constexpr Duration kWaitMax = 4ms;
@@ -39,6 +41,7 @@ class Inquirer final : Messenger::Listener {
   const Locks& locks_;
   absl::flat_hash_set<log::IntentId> asked_;  // And not yet answered.
   std::vector<log::IntentId> old_;            // Those that were open a period ago.
+  std::vector<log::IntentId> stuck_;
   io::Timer waiters_timer_{loop_, [this] { AskForWaiters(); }};
   io::Timer age_timer_{loop_, [this] { AskAboutOld(); }};
 };

@@ -31,6 +31,7 @@ struct Locks::Waiter {
   Locks* locks;
   Demand demand;  // Its keys point into the table.
   Place place;
+  Rank barrier = 0;  // Younger Prepares wait behind it.
   Instant since;
   Wake wake;  // Null once it has run.
   Ticket self;
@@ -76,6 +77,7 @@ bool Locks::Admits(Demand& demand) const {
     const auto found = key.mode == Mode::kAdd ? keys_.find(key.key) : keys_.end();
     if (found == keys_.end() || found->second.HasRoomFor(key)) continue;
     key.mode = Mode::kWrite;
+    demand.yields_to = loop_.WallTime();
     fits = false;
   }
   return fits;
@@ -115,7 +117,7 @@ Rank Locks::OldestAgainst(const log::Lock& lock) const {
   for (const auto& [place, waiter] : interval_waiters_) {
     const Demand& demand = waiter->demand;
     if (Conflict(ModeOfInterval(demand), lock.mode) && demand.interval->Contains(lock.key))
-      return std::min(oldest, demand.rank);
+      return std::min(oldest, waiter->barrier);
   }
   return oldest;
 }
@@ -145,14 +147,14 @@ void Locks::RemoveIfUnused(Keys::iterator key) {
 
 Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
   auto waiter = std::make_shared<Waiter>(*this, demand);
-  waiter->demand.rank = std::min(demand.rank, kNoRank - 1);
-  waiter->place = {waiter->demand.rank, ++waiter_count_};
+  waiter->barrier = std::min(std::max(demand.rank, demand.yields_to), kNoRank - 1);
+  waiter->place = {demand.rank, ++waiter_count_};
   waiter->since = loop_.now();
   waiter->wake = std::move(wake);
   for (Demand::Key& wanted : waiter->demand.keys) {
     auto& [name, key] = *FindOrAdd(wanted.key);
     wanted.key = name;
-    key.waiters.emplace(wanted.mode, waiter->demand.rank);
+    key.waiters.emplace(wanted.mode, waiter->barrier);
   }
   waiters_.emplace(waiter->place, waiter.get());
   if (demand.interval) interval_waiters_.emplace(waiter->place, waiter.get());
@@ -168,7 +170,7 @@ void Locks::Remove(Waiter& waiter) {
   for (const Demand::Key& wanted : waiter.demand.keys) {
     const auto key = keys_.find(wanted.key);
     auto& waiters = key->second.waiters;
-    waiters.erase(waiters.find({wanted.mode, waiter.demand.rank}));
+    waiters.erase(waiters.find({wanted.mode, waiter.barrier}));
     RemoveIfUnused(key);
   }
   waiters_.erase(waiter.place);

@@ -21,7 +21,8 @@ namespace weir::owner {
 //   1. The locks are those at the end of the log. A key stays hidden from readers until the close
 //      of its last write or addition has committed.
 //   2. A shared counter stays within the bounds of all its locks, whichever additions are made.
-//   3. No lock is granted that an older waiter would have to wait for. So none starves.
+//   3. No lock that a waiter would have to wait for is granted to a transaction that began after
+//      that wait, or is otherwise younger. So none starves.
 class Locks {
   struct Waiter;
 
@@ -46,6 +47,7 @@ class Locks {
   bool Hides(const Bounds& keys) const;
 
   // If only the bounds of a counter forbid it, the demand is changed to wait for the exact value.
+  // It then lets those pass that have begun already: one wait for that value may serve many.
   bool Admits(Demand& demand) const;
   // Wakes the request once it is worth asking again.
   [[nodiscard]] Ticket Await(const Demand& demand, Wake wake);

@@ -76,9 +76,9 @@ bool Spread::TakeVote(size_t part, std::string_view keys) {
        InGroup(values_.entries(), GroupOf(KeyOf(part)), &Values::Entry::key)) {
     wire::Vote::Key told;
     if (!reader(told) || told.key != entry.key()) return false;
-    entry.SetExcerpt(
-        told.size ? std::optional(Excerpt{*told.size, told.offset, told.bytes, told.deadline})
-                  : std::nullopt);
+    std::optional<Excerpt> value;
+    if (told.size) value = {*told.size, told.offset, told.bytes, told.deadline};
+    if (!entry.SetExcerpt(value)) return false;
     entry.foreign = {told.watch, told.is_shared};
   }
   return reader.done();

@@ -21,6 +21,24 @@ bool MaySkip(const Attempt& write) {
 
 }  // namespace
 
+std::vector<wire::StuckTransaction> Writes::StuckTransactions() const {
+  std::vector<wire::StuckTransaction> stuck;
+  const auto add = [&](std::string_view own, std::string_view other) {
+    if (stuck.size() < wire::StuckTransaction::kCountMax)
+      stuck.push_back({std::string(own), std::string(other)});
+  };
+  const log::RangeState& state = log_.state();
+  for (const log::IntentId id : inquirer_.stuck()) {
+    if (state.intents.Has(id)) add(state.intents.At(id).key(), state.intents.At(id).home);
+  }
+  for (const log::IntentId id : coordinator_.stuck()) {
+    if (!state.deliveries.Has(id)) continue;
+    const log::Delivery delivery = state.deliveries.At(id);
+    add(delivery.home, wire::FirstKeyOf(delivery.operations));
+  }
+  return stuck;
+}
+
 void Writes::OnLockWait() {
   lock_waits.Add();
   ++lane_.totals.lock_waits.value;

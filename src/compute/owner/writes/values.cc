@@ -44,11 +44,20 @@ void Values::Entry::SetSize(std::optional<size_t> size, UnixMs deadline) {
   bytes_.clear();
 }
 
-void Values::Entry::SetExcerpt(const std::optional<Excerpt>& excerpt) {
-  if (!excerpt) return SetSize(std::nullopt);
+bool Values::Entry::SetExcerpt(const std::optional<Excerpt>& excerpt) {
+  SetSize(std::nullopt);
+  if (!excerpt) return true;
   SetSize(excerpt->size, excerpt->deadline);
   offset_ = excerpt->offset;
   bytes_ = excerpt->bytes;
+  const auto has = [&](wire::Extent part) {
+    return part.size == 0 ||
+           (offset_ <= part.offset && part.offset + part.size <= offset_ + bytes_.size());
+  };
+  return *size_ <= kValueSizeMax && (!whole_ || has({0, *size_})) &&
+         std::ranges::all_of(parts_, [&](const auto& part) {
+           return has(wire::PartOf(part.first, part.second, *size_));
+         });
 }
 
 std::optional<Excerpt> Values::Entry::Get() const {

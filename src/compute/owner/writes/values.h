@@ -40,7 +40,8 @@ class Values {
     // Keeps no more of the value than is needed.
     void Set(Value value, UnixMs deadline = 0);
     void SetSize(std::optional<size_t> size, UnixMs deadline = 0);
-    void SetExcerpt(const std::optional<Excerpt>& excerpt);
+    // False if it lacks some of what is needed.
+    [[nodiscard]] bool SetExcerpt(const std::optional<Excerpt>& excerpt);
     // Nothing if the key is absent.
     std::optional<Excerpt> Get() const;
 

@@ -65,6 +65,7 @@ class Writes final : Siding::Host {
   // Answers all that is waiting, and the range's lookups, as it is lost.
   void Abort();
 
+  std::vector<wire::StuckTransaction> StuckTransactions() const;
   Locks& locks() { return locks_; }
   Coordinator& coordinator() { return coordinator_; }
   KeyStates& keys() { return keys_; }
