@@ -174,6 +174,8 @@ The next questions: does relieving a slow machine within a second gain what a re
 
 Then: does the planner come to rest on restless hosts once it stops refining the balance, and which slow machines does it still leave loaded?
 
+And: does a weight for each node do better than emptying a few, where half of the machines are slow? What do the proxies gain from their fuller frames?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |

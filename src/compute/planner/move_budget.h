@@ -22,6 +22,7 @@ class MoveBudget {
     const double seconds = std::chrono::duration<double>(now - std::exchange(now_, now)).count();
     const double losing_part = static_cast<double>(losing_count) / static_cast<double>(lane_count);
     upsets_ = upsets_ * std::exp(-seconds / kUpsetMemorySeconds) + (losing_count > 0 ? 1 : 0);
+    upsets_ = std::min(upsets_, kUpsetsMax);
     halvings_ = halvings_ * std::exp(-seconds / kMemorySeconds) + losing_part / kPartPerHalving;
     halvings_ = std::min(halvings_, kHalvingsMax);
     size_ = static_cast<double>(size);
@@ -43,6 +44,7 @@ class MoveBudget {
   static constexpr double kPartPerHalving = 0.5;
   static constexpr double kHalvingsMax = 10;
   static constexpr double kUpsetMemorySeconds = 20;
+  static constexpr double kUpsetsMax = 6;
   static constexpr double kTolerancePerUpset = 0.06;
   static constexpr double kToleranceMax = 0.25;
 

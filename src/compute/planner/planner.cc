@@ -18,6 +18,8 @@ constexpr size_t kAdoptionsPerLookMax = 256;
 // A range that a standby has taken stays for so long, and until its lane has had no stall for so
 // long.
 constexpr Duration kCalmTime = 1s;
+// It does not return to a slower node, which would only lose it again.
+constexpr double kHomeWeightMin = 0.75;
 // The budget holds a move for each piece, or for this share of the ranges, and at least so many.
 constexpr size_t kBudgetDivisor = 3;
 constexpr size_t kBudgetSizeMin = 8;
@@ -133,6 +135,7 @@ struct Planner::Look {
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
     if (!view.served || !view.served->home || IsClosed(*view.served->home)) return std::nullopt;
+    if (slow_nodes.weight(view.served->home->node) < kHomeWeightMin) return std::nullopt;
     return LaneOf(*view.served->home);
   }
 
@@ -449,8 +452,11 @@ void Planner::EvenOut(Look& look) {
       const RangeView& view = look.cluster_view.ranges[move.item];
       paces_.at(view.id()).moved_at = look.now;
       const LaneId& from = view.route.owner;
-      const char* why_closed = look.IsDrained(from) ? "to drain its node" : "as its node is slow";
-      Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
+      const bool is_slow = slow_nodes_.weight(from.node) < kHomeWeightMin;
+      Give(look, view, look.lanes[move.to_lane],
+           look.IsDrained(from) ? "to drain its node"
+           : is_slow            ? "as its node is slow"
+                                : reason);
       look.evens_out = true;
     }
     return !moves.empty();
@@ -535,11 +541,17 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
   // The unit is the mean range.
   const auto range_count = static_cast<double>(look.cluster_view.ranges.size());
   const double idle_weight = std::max(kIdleWeight, 1 - traffic_.total_share());
-  const double fair_load =
-      spread == nullptr && traffic_.informed() ? range_count / look.open_lane_count : 0;
+  double weight_sum = 0;
   for (const LaneId& lane_id : look.lanes) {
-    balancer.AddLane(lane_id.node, look.IsClosed(lane_id),
-                     {strain_.strained(lane_id), strain_.handicap(lane_id) * fair_load});
+    if (!look.IsClosed(lane_id)) weight_sum += slow_nodes_.weight(lane_id.node);
+  }
+  const double fair_load = spread == nullptr && traffic_.informed() ? range_count / weight_sum : 0;
+  for (const LaneId& lane_id : look.lanes) {
+    const double handicap =
+        std::max(strain_.handicap(lane_id), 1 - slow_nodes_.weight(lane_id.node));
+    const bool is_closed = look.IsClosed(lane_id);
+    balancer.AddLane(lane_id.node, is_closed,
+                     {strain_.strained(lane_id), is_closed ? 0 : handicap * fair_load});
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];
@@ -609,8 +621,10 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     // Copies are placed to suit their owners, so those settle first.
     if (!is_new_tail && (look.plan.hurried || look.evens_out)) continue;
     const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
-    candidates.push_back(
-        {&view, is_new_tail, look.now - pace.owned_since, has_laggard, !traffic_.idle()});
+    // While owners keep changing, copies that followed them would never arrive.
+    const bool stays = budget_.tolerance() <= kPieceToleranceMax;
+    candidates.push_back({&view, is_new_tail, stays ? look.now - pace.owned_since : 0ns,
+                          has_laggard, !traffic_.idle()});
   }
   return candidates;
 }

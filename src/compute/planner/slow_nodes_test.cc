@@ -20,10 +20,17 @@ struct SlowNodesTest : testing::Test {
     for (int node = 0; node < kNodeCount; ++node) times[fmt::format("c{}", node)] = time;
   }
 
+  void Use() {
+    for (const auto& [start, range] : trial.ranges) trial.Use(start, 1250);
+  }
+
   void Serve(Duration time) {
-    for (const Instant end = trial.now + time; trial.now < end; trial.Look()) {
-      for (const auto& [start, range] : trial.ranges) trial.Use(start, 1250);
-    }
+    for (const Instant end = trial.now + time; trial.now < end; trial.Look()) Use();
+  }
+
+  // Against an even one.
+  double ShareOf(const std::string& node) const {
+    return trial.CountByNode()[node] * static_cast<double>(kNodeCount) / trial.ranges.size();
   }
 
   std::vector<std::string> EmptyNodes() const {
@@ -38,108 +45,77 @@ struct SlowNodesTest : testing::Test {
   Trial trial{kNodeCount, 1};
 };
 
-TEST_F(SlowNodesTest, ASlowNodeIsEmptiedAndReturnsMinutesAfterItsRecovery) {
+TEST_F(SlowNodesTest, ASlowNodeIsSoonEmptiedAndReturnsSlowly) {
   trial.distances["c1"] = 45ms;
-  Serve(1s);
+  Serve(2s);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
   trial.distances["c1"] = 3ms;
-  Serve(4min);
-  EXPECT_EQ(trial.take_count, 4);
-  Serve(70s);
-  EXPECT_THAT(EmptyNodes(), IsEmpty());
+  Serve(10s);
+  EXPECT_LE(ShareOf("c1"), 0.25);
+  Serve(2min);
+  EXPECT_NEAR(ShareOf("c1"), 1, 0.25);
 }
 
 TEST_F(SlowNodesTest, OneThatStaysSlowStaysEmpty) {
   trial.distances["c1"] = 45ms;
+  Serve(10s);
+  trial.take_count = 0;
   Serve(6min);
-  EXPECT_EQ(trial.take_count, 4);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
+  EXPECT_EQ(trial.take_count, 0);
 }
 
 TEST_F(SlowNodesTest, NothingMovesForOneStallOrWhereAllAreSlow) {
   trial.distances["c1"] = 200ms;
   Serve(400ms);
+  SetAll(trial.distances, 5ms);
+  Serve(10s);
   SetAll(trial.distances, 20ms);
   Serve(30s);
   EXPECT_EQ(trial.take_count, 0);
 }
 
-TEST_F(SlowNodesTest, OneJustBeyondTheBoundIsEmptiedToo) {
-  trial.distances["c1"] = 19ms;
-  trial.distances["c2"] = 22ms;
-  Serve(30s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c2"));
-}
-
-TEST_F(SlowNodesTest, OneWhoseWritesAreStillInTimeKeepsItsRanges) {
-  trial.distances["c1"] = 15ms;
+TEST_F(SlowNodesTest, OneWhoseWritesAreInTimeKeepsItsRanges) {
+  SetAll(trial.distances, 1ms);
+  trial.distances["c1"] = 10ms;
   Serve(1min);
   EXPECT_EQ(trial.take_count, 0);
 }
 
-TEST_F(SlowNodesTest, OnlyAFifthAreEmptiedAndARecoveredOneYieldsItsPlace) {
-  trial.distances["c1"] = trial.distances["c2"] = trial.distances["c3"] = trial.distances["c5"] =
-      45ms;
-  Serve(5s);
-  trial.distances["c4"] = 30ms;
-  Serve(1min);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3", "c5"));
-  trial.distances["c1"] = 3ms;
-  Serve(5s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c1", "c2", "c3", "c5")) << "its spell may go on";
-  Serve(15s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3", "c4", "c5"));
-}
-
-TEST_F(SlowNodesTest, ARecoveredNodeTakesAllRangesOfTheNextSlowOneAndNoOthers) {
-  trial.distances["c1"] = 45ms;
-  Serve(5s);
-  trial.distances["c1"] = 3ms;
-  Serve(30s);
-  std::map<std::string, std::string> expected;
-  for (const auto& [start, range] : trial.ranges) {
-    expected[start] = range.route.owner.node == "c2" ? "c1" : range.route.owner.node;
-  }
-  trial.distances["c2"] = 45ms;
-  Serve(1s);
-  EXPECT_THAT(EmptyNodes(), ElementsAre("c2"));
-  Serve(10s);
-  for (const auto& [start, range] : trial.ranges) {
-    EXPECT_EQ(range.route.owner.node, expected[start]) << start;
-  }
-}
-
-// Their memory nodes may be the cause.
-TEST_F(SlowNodesTest, RangesThatMakeEveryOwnerSlowMoveSeldom) {
-  const std::string key = trial.ranges.begin()->first;
-  size_t change_count = 0;
-  for (const Instant end = trial.now + 2min; trial.now < end;) {
-    const std::string owner = trial.At(key).route.owner.node;
-    SetAll(trial.distances, 5ms);
-    trial.distances[owner] = 45ms;
+TEST_F(SlowNodesTest, OneThatIsSlowOnlyUnderLoadKeepsWhatItCanCarry) {
+  double share_sum = 0;
+  constexpr int kLookCount = 1500;
+  for (int look = 0; look < kLookCount; ++look) {
+    trial.distances["c1"] = ShareOf("c1") > 0.6 ? 16ms : 6ms;
     Serve(kLookPause);
-    change_count += trial.At(key).route.owner.node != owner;
+    share_sum += ShareOf("c1");
   }
-  EXPECT_LE(change_count, 25);
+  EXPECT_NEAR(share_sum / kLookCount, 0.5, 0.15);
+  EXPECT_LE(trial.take_count, 60) << "in five minutes";
 }
 
-TEST_F(SlowNodesTest, ANodeThatIsSlowToTakeItsRangesIsGivenNoSecondShare) {
-  trial.distances["c1"] = 45ms;
-  Serve(5s);
-  trial.distances["c1"] = 3ms;
-  Serve(30s);
-  trial.distances["c2"] = 45ms;
+TEST_F(SlowNodesTest, TheRestGetABoundedLoadIfManyAreSlow) {
+  for (int node = 0; node < 12; ++node) trial.distances[fmt::format("c{}", node)] = 45ms;
+  Serve(1min);
+  for (int node = 0; node < kNodeCount; ++node) {
+    EXPECT_NEAR(ShareOf(fmt::format("c{}", node)), node < 12 ? 0.6 : 1.6, 0.3) << node;
+  }
+}
+
+TEST_F(SlowNodesTest, ALaneThatIsSlowToTakeRangesIsGivenNoSecondShare) {
+  trial.Add({"c20", Role::kCompute});
   size_t take_count = 0;
   for (const Instant end = trial.now + 2s; trial.now < end;) {
-    for (const auto& [start, range] : trial.ranges) trial.Use(start, 1250);
+    Use();
     trial.now += kLookPause;
     take_count += trial.planner.Decide(trial.now, trial.state, trial.TakeSurvey()).takes.size();
   }
-  EXPECT_EQ(take_count, trial.CountByNode().at("c2"));
+  EXPECT_THAT(take_count, testing::AnyOf(3, 4));
 }
 
 TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
   trial.busy_percent = 70;
-  Serve(20s);
+  Serve(30s);
   trial.distances["c1"] = 45ms;
   Serve(20s);
   EXPECT_EQ(trial.take_count, 0);
@@ -150,7 +126,7 @@ TEST_F(SlowNodesTest, ASlowNodeReturnsIfTheRestCannotKeepUp) {
   Serve(8s);
   ASSERT_THAT(EmptyNodes(), ElementsAre("c1"));
   SetAll(trial.delays, 30ms);
-  Serve(5s);
+  Serve(8s);
   EXPECT_THAT(EmptyNodes(), IsEmpty());
 }
 
