@@ -38,8 +38,10 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   ~SortedFile();
 
   // False only if it has no version of the key. Far more exact than the filter with `hash` alone.
-  bool MayHold(std::string_view key, uint64_t hash) const {
-    return filter_.MayContain(hash) && filter_.MayContain(Hash(GroupOf(key)));
+  bool MayHold(std::string_view key) const { return MayHold(Hash(key), Hash(GroupOf(key))); }
+  // The group goes first, as the key before has often fetched its line.
+  bool MayHold(uint64_t hash, uint64_t group_hash) const {
+    return filter_.MayContain(group_hash) && filter_.MayContain(hash);
   }
   // The only block that can hold the key's newest version up to `at`.
   size_t BlockFor(std::string_view key, Position at) const {

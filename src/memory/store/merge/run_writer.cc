@@ -7,16 +7,16 @@
 
 namespace weir::store {
 
-absl::Status RunWriter::Add(const Record& record) {
-  if (!in_key_ || record.key != key_.view()) {
+absl::Status RunWriter::Add(const Record& record, Position newer) {
+  if (!in_key_ || record.key.size() != key_.view().size() ||
+      SharedPrefixSize(record.key, key_.view()) < record.key.size()) {
     WEIR_TRY(EndKey());
     if (file_ && file_->full()) WEIR_TRY(EndFile());
     in_key_ = true;
     key_.Set(record.key);
     hash_.reset();
     written_ = false;
-    newer_ = kNewest;
-    if (hidden_by_ && record.key == hidden_key_.view()) newer_ = *hidden_by_;
+    newer_ = newer;
   }
   const Timeline& timeline = *setting_.timeline;
   const Position end = std::min(std::exchange(newer_, record.version), timeline.ClearedAt(record));
@@ -94,8 +94,10 @@ uint64_t RunWriter::KeyHash() {
 bool RunWriter::OlderMayHold() {
   const std::vector<RunPtr>& runs = setting_.older_runs;
   const std::string_view key = key_.view();
+  if (runs.empty()) return false;
+  const uint64_t group_hash = GroupHash(key, KeyHash());
   const auto holds = [&](size_t run) {
-    if (run >= runs.size() || !runs[run]->FileFor(key).MayHold(key, KeyHash())) return false;
+    if (run >= runs.size() || !runs[run]->FileFor(key).MayHold(KeyHash(), group_hash)) return false;
     likely_run_ = run;
     return true;
   };

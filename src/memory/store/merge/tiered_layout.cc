@@ -47,13 +47,6 @@ constexpr double kBlockMemoryMax = kTightRunCountMax * kMiB;
 // What a merge's sources read ahead, together.
 constexpr size_t kMergeBufferSize = 16 * kMiB;
 
-// The run's files that overlap the bounds, as a source; null if there are none.
-std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds,
-                                    size_t read_size) {
-  std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
-  return files.empty() || bounds.empty() ? nullptr : ReadFiles(std::move(files), bounds, read_size);
-}
-
 class TieredLayout final : public Layout {
  public:
   TieredLayout(Folder& folder, uint64_t seed, GarbageEstimator garbage_estimator = {})
@@ -163,10 +156,13 @@ class TieredLayout final : public Layout {
                                     TimelinePtr timeline) const override {
     auto job = NewJob(view, 0, {.flushed_count = memtables.size()}, std::move(timeline));
     Stretch stretch;
+    std::string_view prefix = memtables.empty() ? "" : memtables.front().memtable->prefix();
     for (const ImmutableMemtable& immutable : std::views::reverse(memtables)) {
+      prefix = prefix.substr(0, SharedPrefixSize(prefix, immutable.memtable->prefix()));
       const Bounds alive = immutable.cut.Clip(view.files.bounds);
       if (!alive.empty()) stretch.sources.push_back(ReadMemtable(immutable.memtable, alive));
     }
+    stretch.prefix_size = prefix.size();
     job->Add(std::move(stretch));
     return job;
   }
@@ -204,13 +200,17 @@ class TieredLayout final : public Layout {
     const Bounds span{low, std::string(high) + '\0'};
     Stretch stretch{.prefix_size = SharedPrefixSize(low, high)};
     const size_t source_count = merge.witnesses.size() + merge.end_run - merge.first_run;
+    const size_t read_size = kMergeBufferSize / source_count;
     const auto add = [&](size_t run, std::vector<FilePtr> of_run) {
-      auto source = ReadOverlap(std::move(of_run), runs[run]->bounds().Intersect(span),
-                                kMergeBufferSize / source_count);
-      if (source) stretch.sources.push_back(std::move(source));
+      Bounds bounds = runs[run]->bounds().Intersect(span);
+      std::erase_if(of_run, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
+      if (of_run.empty() || bounds.empty()) return;
+      if (run < merge.first_run) {
+        return stretch.witnesses.Add(std::move(of_run), runs[run]->bounds(), read_size);
+      }
+      stretch.sources.push_back(ReadFiles(std::move(of_run), std::move(bounds), read_size));
     };
     for (const size_t run : merge.witnesses) add(run, runs[run]->files());
-    stretch.witness_count = stretch.sources.size();
     for (size_t run = merge.first_run; run < merge.end_run; ++run) add(run, std::move(files[run]));
     return stretch;
   }
