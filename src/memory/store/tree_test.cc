@@ -316,6 +316,17 @@ TEST_F(AgedTreeTest, ASweepRewritesOnlyWhatIsLeftOfTheRunThatDied) {
   EXPECT_EQ(ScanAll(*tree_).value(), rows);
 }
 
+TEST_F(TreeTest, AFlushKeepsFewTombstonesOfKeysThatNoFileHas) {
+  Fill(0, 1000, "v");
+  Flush(*tree_);
+  const uint64_t before = tree_->Stats().file_bytes;
+  for (uint64_t i = 0; i < 50'000; ++i) Erase(NumberedKey(i));
+  ReleaseHistory();
+  Flush(*tree_);
+  EXPECT_LT(tree_->Stats().file_bytes, 3 * before);
+  EXPECT_EQ(ScanAll(*tree_).value(), Rows());
+}
+
 TEST_F(TreeTest, ASweepLeapsThroughANewerRunWhereItHasNoKeysItself) {
   for (const uint64_t first : {0, 9000}) Fill(first, first + 1000, std::string(3000, 'v'));
   Flush(*tree_);

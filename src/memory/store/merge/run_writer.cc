@@ -6,10 +6,17 @@
 #include "common/base/hash.h"
 
 namespace weir::store {
+namespace {
+
+constexpr size_t kCheckedCount = 32;
+constexpr size_t kTrustedCount = 224;
+
+}  // namespace
 
 absl::Status RunWriter::Add(const Record& record, Position newer) {
-  if (!in_key_ || record.key.size() != key_.view().size() ||
-      SharedPrefixSize(record.key, key_.view()) < record.key.size()) {
+  const bool is_new = !in_key_ || record.key.size() != key_.view().size() ||
+                      SharedPrefixSize(record.key, key_.view()) < record.key.size();
+  if (is_new) {
     WEIR_TRY(EndKey());
     if (file_ && file_->full()) WEIR_TRY(EndFile());
     in_key_ = true;
@@ -18,6 +25,7 @@ absl::Status RunWriter::Add(const Record& record, Position newer) {
     written_ = false;
     newer_ = newer;
   }
+  has_one_version_ = is_new;
   const Timeline& timeline = *setting_.timeline;
   const Position end = std::min(std::exchange(newer_, record.version), timeline.ClearedAt(record));
   if (!Sees(setting_.retention, record.version, end)) return absl::OkStatus();
@@ -33,7 +41,7 @@ absl::Status RunWriter::Add(const Record& record, Position newer) {
 }
 
 void RunWriter::ExpectTombstone(std::string_view key) const {
-  if (setting_.older_runs.empty()) return;
+  if (setting_.older_runs.empty() || held_count_ >= kCheckedCount) return;
   const Run::Probe probe = setting_.older_runs[likely_run_]->ProbeFor(key);
   if (probe.file == nullptr) return;
   const uint64_t hash = Hash(key);
@@ -50,7 +58,7 @@ absl::Status RunWriter::EndKey() {
   in_key_ = false;
   if (!tombstone_) return absl::OkStatus();
   const Record record{key_.view(), std::nullopt, *std::exchange(tombstone_, std::nullopt)};
-  return OlderMayHold() ? Write(record, !written_) : absl::OkStatus();
+  return KeepsTombstone() ? Write(record, !written_) : absl::OkStatus();
 }
 
 absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
@@ -87,6 +95,13 @@ absl::Status RunWriter::EndFile() {
 uint64_t RunWriter::KeyHash() {
   if (!hash_) hash_ = Hash(key_.view());
   return *hash_;
+}
+
+bool RunWriter::KeepsTombstone() {
+  if (!setting_.trusts_tombstones || !has_one_version_) return OlderMayHold();
+  const bool is_held = held_count_ >= kCheckedCount || OlderMayHold();
+  held_count_ = is_held ? (held_count_ + 1) % (kCheckedCount + kTrustedCount) : 0;
+  return is_held;
 }
 
 // Keys that are deleted together are usually of one age. So it looks ever further to both sides of

@@ -20,6 +20,9 @@ class RunWriter {
     uint64_t seed = 0;
     FileCache::Demand demand = FileCache::Demand::kSpare;
     TimelinePtr timeline = Timeline::Empty();
+    // For a flush. Where the tombstones that hide nothing here have all had a key in an older run,
+    // most of the next ones are kept without a look.
+    bool trusts_tombstones = false;
   };
 
   RunWriter(Folder& folder, Setting setting) : folder_(folder), setting_(std::move(setting)) {}
@@ -47,6 +50,7 @@ class RunWriter {
   absl::Status Write(const Record& record, bool bare_tombstone = false);
   absl::Status EndFile();
   uint64_t KeyHash();
+  bool KeepsTombstone();
   bool OlderMayHold();
 
   Folder& folder_;
@@ -57,11 +61,13 @@ class RunWriter {
   uint64_t finished_bytes_ = 0;
   Sampler sampler_;
   size_t likely_run_ = 0;  // Of the older runs, the one that held the last tombstone's key.
+  size_t held_count_ = 0;  // Such tombstones in a row.
 
   bool in_key_ = false;
   std::optional<uint64_t> hash_;  // Once it is needed.
   Position newer_ = 0;            // The version before the record in hand.
   bool written_ = false;
+  bool has_one_version_ = false;
   std::optional<Position> tombstone_;  // Held back until it is known what lies under it.
   KeyBuffer key_;
 };

@@ -259,7 +259,8 @@ class TieredLayout final : public Layout {
                                {runs.begin() + first_older, runs.end()},
                                seed_,
                                view.demand,
-                               std::move(timeline)};
+                               std::move(timeline),
+                               /*trusts_tombstones=*/change.is_flush()};
     return std::make_unique<RunJob>(folder_, std::move(setting), std::move(change));
   }
 
