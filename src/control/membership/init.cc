@@ -94,7 +94,7 @@ absl::Status MakeClone(const ClusterState& state, Inited& plan) {
   }
   std::random_device random;
   Lineage lineage = plan.record.lineage;
-  lineage.recoveries.insert({.epoch = 0, .draw = random() | 1});
+  lineage.recoveries.insert(RecoveryId{.epoch = 0, .draw = random() | 1});
   plan.record.Extend(lineage);
   plan.deed = Inited::Deed::kCloned;
   return absl::OkStatus();
