@@ -80,6 +80,9 @@ A node gives the list of all memory nodes as the set of whatever it has forgotte
 So the port needs no new case: that set counts like any freed one, until a quorum of it has answered, or etcd has had 3 s to tell of the move. It counts only if the port was not watching when the node started.
 If two other nodes are silent just then, the port has exceptions for those 3 s, although no range may need them.
 
+At first a node gave that list at its very first start too. A test that kills etcd, two memory nodes and then the owner of a new cluster failed on that: without etcd the doubt never ended, so the range that failed over counted as missed for good.
+A node of which neither etcd nor its folders show an earlier run has forgotten nothing, and now says nothing. After a restart that doubt is real, and stays.
+
 The same reading found a second hole. A port that had no Redis clients dated its first exceptions from its last sign of life, and a new proxy from its start. By then the range could have left the missed nodes for some that the port had never heard of, so its owner saw no silence.
 The model had assumed that away. Exceptions now always date from when the port last reached all ranges, or last knew all nodes.
 
@@ -95,4 +98,4 @@ The model had assumed that away. Exceptions now always date from when the port l
 
 ## What is left
 
-The list of all nodes leaves out those that are declared lost. So a range must not be served by two such nodes that still run, which the manual forbids anyway. A port of 0.4.1 takes a majority of that list for enough.
+The list of all nodes leaves out those that are declared lost. So a range must not be served by two such nodes that still run, which the manual forbids anyway. Nor does a node give it if its folders and etcd were both wiped. A port of 0.4.1 takes a majority of that list for enough.

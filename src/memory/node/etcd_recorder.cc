@@ -56,6 +56,7 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
   WEIR_TRY(Patiently(patience_, [this] { return ReadAddresses(); }));
   found_ = EntryIn(*listing, key_);
   found_at_revision_ = listing->revision;
+  has_run_before_ = found_.value.has_value() || last_run > 0;
   if (found_.value) {
     absl::StatusOr<control::JournalMark> found = control::JournalMark::Parse(key_, *found_.value);
     WEIR_TRY(found.status());

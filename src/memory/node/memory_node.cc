@@ -220,7 +220,8 @@ class MemoryNode final : public Node {
     lease_monitor_.emplace(
         lease_loop_, service_->replica_sets(),
         [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
-        [this] { return folders_.level(); }, environment_->memory_nodes);
+        [this] { return folders_.level(); }, environment_->memory_nodes,
+        recorder_->has_run_before());
     return absl::OkStatus();
   }
 

@@ -32,7 +32,7 @@ class LeaseMonitor {
   using MemoryNodes = std::function<std::map<std::string, std::string>()>;
 
   LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas,
-               Level level, MemoryNodes memory_nodes);
+               Level level, MemoryNodes memory_nodes, bool has_run_before = true);
 
   void Accept(std::unique_ptr<io::Stream> stream);
 
@@ -104,6 +104,7 @@ class LeaseMonitor {
   VisitReplicas visit_replicas_;
   Level level_;
   MemoryNodes memory_nodes_;
+  const bool has_run_before_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;
   std::map<std::string, Claims> departed_;  // Their connections closed.

@@ -13,6 +13,7 @@ namespace weir {
 class ReplicaSets {
  public:
   using Members = std::vector<std::string>;
+  static constexpr uint64_t kVersionAtStart = 1;
 
   // `counted` is one copy's part in it. Without members it has none.
   void Change(Members& counted, const Members& members) {
@@ -55,10 +56,10 @@ class ReplicaSets {
     freed_.erase(oldest);
   }
 
-  std::atomic<uint64_t> version_ = 1;
+  std::atomic<uint64_t> version_ = kVersionAtStart;
   mutable std::mutex mutex_;
   std::map<Members, size_t> copy_counts_;
-  std::map<Members, uint64_t> freed_ = {{Members(), 1}};
+  std::map<Members, uint64_t> freed_ = {{Members(), kVersionAtStart}};
 };
 
 }  // namespace weir

@@ -144,7 +144,7 @@ void MemoryNode::Start() {
   lease_monitor_.emplace(
       *lease_loop, service_->replica_sets(),
       [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
-      [this] { return level_; }, environment.memory_nodes);
+      [this] { return level_; }, environment.memory_nodes, /*has_run_before=*/boot_id_ > 0);
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
     if (endpoint.service == io::Service::kLease) {
       return {lease_loop, [this](auto stream) { lease_monitor_->Accept(std::move(stream)); }};
