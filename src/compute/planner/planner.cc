@@ -38,6 +38,8 @@ constexpr size_t kSmallRangesPerPieceMax = 3;
 constexpr Duration kLoadSplitMemory = 10min;
 // For so long after a cut, its parts may still be on their way to their lanes.
 constexpr Duration kCuttingTime = 1s;
+// And their copies, unless the machines are slow.
+constexpr Duration kSpreadingTimeMax = 10s;
 // A lane tells of a load that is this many times its present one, and at least that.
 constexpr double kWatchFactor = 2;
 constexpr double kWatchedRateMin = 10'000;
@@ -158,7 +160,7 @@ struct Planner::Look {
 Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey,
                      Instant etcd_heard_at, std::span<const LoadSample> samples) {
   // While a load is being spread, the lanes that wait for a few memory nodes are not the slow ones.
-  if (now >= cut_at_ + kCuttingTime && !replica_balancer_.is_relieving())
+  if (now >= cut_at_ + (replica_balancer_.is_relieving() ? kSpreadingTimeMax : kCuttingTime))
     slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
   Look look{now, etcd_heard_at, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
