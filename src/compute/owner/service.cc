@@ -461,7 +461,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       if (RefuseIfReserved(to, {&range, 1}, keys, sender)) return;
       to.noted = located_at_;
     }
-    const bool meets = is_new && uses.Note(keys, sender, to.noted, write.place);
+    // Its coordinator waits for the witnesses in any case, once it has its votes.
+    const bool waits_later = write.across && sender != kNobody;
+    const bool meets = is_new && uses.Note(keys, sender, to.noted, write.place) && !waits_later;
     if (!meets && !lane_.key_uses.FollowsHeldWrite(request)) return range->Serve(write);
     lane_.key_uses.HoldWrite(write.long_write ? KeepLong(to, write.long_write) : Keep(to, request),
                              range->log().range().id, request, std::move(write.place), meets);

@@ -90,11 +90,13 @@ class ByIntent {
   }
 
   bool Has(IntentId id) const { return values_.contains(id); }
-  // Both point into the table until the next change.
+  // These point into the table until the next change.
   std::string_view BytesAt(IntentId id) const { return values_.at(id); }
-  T At(IntentId id) const {
-    T value;
-    WEIR_CHECK(Decode(BytesAt(id), value));
+  T At(IntentId id) const { return Find(id).value(); }
+  std::optional<T> Find(IntentId id) const {
+    std::optional<T> value;
+    if (const auto found = values_.find(id); found != values_.end())
+      WEIR_CHECK(Decode(found->second, value.emplace()));
     return value;
   }
   // In order.

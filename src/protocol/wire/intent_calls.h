@@ -29,17 +29,26 @@ struct IntentCall {
   Kind kind = Kind::kPrepare;
   Fixed64 intent;
   std::string_view operations;
-  // The rest is not for kFinish.
+  // The rest is sent only with the kinds that use it. These two are for all but kFinish.
   std::string_view own_key;  // One of the caller's.
   Rank rank = 0;             // The transaction's. For kAsk, that of the oldest who waits.
-  // And this only for kPrepare. It is taken from the transaction's Write.
-  uint64_t client = 0;
-  uint64_t number = 0;
+  // For kPrepare, from the transaction's Write.
+  Fixed64 client;
+  Fixed64 number;
   uint64_t floor_distance = 0;
-  uint64_t party = 0;
-  uint64_t sender = 0;  // By the rule for late writes.
-  WEIR_FIELDS(kind, intent, operations, own_key, rank, client, number, floor_distance, party,
-              sender)
+  Fixed64 party;
+  Fixed64 sender;  // By the rule for late writes.
+
+  void PutTo(Writer& out) const {
+    out(kind, intent, operations);
+    if (kind != Kind::kFinish) out(own_key, rank);
+    if (kind == Kind::kPrepare) out(client, number, floor_distance, party, sender);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(kind, intent, operations) && kind <= Kind::kAsk &&
+           (kind == Kind::kFinish || in(own_key, rank)) &&
+           (kind != Kind::kPrepare || in(client, number, floor_distance, party, sender));
+  }
 };
 
 // What a part has found under its locks.

@@ -31,6 +31,14 @@ inline size_t KeyOffsetOf(const Operation& step) {
 // Decodes one at a time, and so needs no memory for them. False if one is malformed too.
 bool AllOperations(std::string_view bytes, absl::FunctionRef<bool(const Operation&)> passes);
 
+// Has steps that were decoded from some bytes point into a copy of those.
+inline void Repoint(std::span<Operation> steps, std::string_view bytes, std::string_view copy) {
+  for (Operation& step : steps) {
+    for (std::string_view* field : {&step.key, &step.value, &step.expected})
+      *field = copy.substr(field->empty() ? 0 : field->data() - bytes.data(), field->size());
+  }
+}
+
 // The key of the first operation. It is empty if that is malformed.
 inline std::string_view FirstKeyOf(std::string_view bytes) {
   Operation::Kind kind{};

@@ -66,7 +66,7 @@ Lines Messages() {
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
   schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks, Testify>();
   schema.AddMessages<TakeNotes, FenceWitness, FreeNotes>();
-  schema.Add(IntentCall{});
+  schema.Add(IntentCall::Kind{});
   schema.Add(Vote{});
   schema.Add(Vote::Key{});
   schema.Add(rpc::Code{});
@@ -184,6 +184,10 @@ Lines Samples() {
   wire::ItemWriter<wire::LookupBatch::Item> lookups;
   lookups.Add({"key", 300, true, true});
   samples["batch of lookups"].Append(lookups.bytes());
+  for (uint8_t kind = 0; kind < 3; ++kind) {
+    Encode(samples["intent calls"],
+           wire::IntentCall{wire::IntentCall::Kind{kind}, 1, "steps", "key", 300, 2, 3, 4, 5, 6});
+  }
   Encode(samples["answers"], wire::Answer{100}, wire::Answer{1, rpc::Code::kBusy, "why"});
   samples["refusal"].Append(wire::kRefusedOutcomes);
   wire::EncodeRow(samples["rows"], {"a", "1"});

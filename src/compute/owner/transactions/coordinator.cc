@@ -152,11 +152,9 @@ void Coordinator::OnDecided(Transaction& transaction) {
 
 // A split may have taken it away.
 void Coordinator::Deliver(log::IntentId intent) {
-  const auto& deliveries = log_.state().deliveries;
-  if (!deliveries.Has(intent)) return;
-  messenger_.Send(
-      {.kind = Kind::kFinish, .intent = intent, .operations = deliveries.At(intent).operations},
-      *this);
+  if (const std::optional<log::Delivery> delivery = log_.state().deliveries.Find(intent))
+    messenger_.Send({.kind = Kind::kFinish, .intent = intent, .operations = delivery->operations},
+                    *this);
 }
 
 void Coordinator::OnAsked(const wire::IntentCall& ask) {
@@ -177,12 +175,11 @@ void Coordinator::OnAsked(const wire::IntentCall& ask) {
   if (is_slow || ask.rank < transaction->rank()) Release(*transaction, part);
 }
 
-void Coordinator::OnAnswer(const wire::IntentCall& call, Code code, std::string_view body) {
+void Coordinator::OnAnswer(const Messenger::Sent& call, Code code, std::string_view body) {
   const auto found = running_.find(call.intent);
   if (found == running_.end()) {
     if (call.kind == Kind::kPrepare) {
-      if (code == Code::kOk || code == Code::kLost)
-        Abort(call.intent, wire::FirstKeyOf(call.operations));
+      if (code == Code::kOk || code == Code::kLost) Abort(call.intent, call.key);
     } else {
       OnFinished(call.intent, code);
     }

@@ -28,8 +28,9 @@ class Coordinator final : Messenger::Listener {
   class Transaction : public Spread {
    public:
     // `origin` has the fields of a Prepare that come from the Write.
-    Transaction(std::string_view operations, const wire::IntentCall& origin)
-        : Spread(operations), origin_(origin) {}
+    Transaction(std::string_view operations, std::span<const Operation> steps,
+                const wire::IntentCall& origin)
+        : Spread(operations, steps), origin_(origin) {}
     ~Transaction();
 
     // If not kOk, a part has refused it.
@@ -110,7 +111,7 @@ class Coordinator final : Messenger::Listener {
   void End(Transaction& transaction);
   void Abort(log::IntentId intent, std::string_view key);
   void Deliver(log::IntentId intent);
-  void OnAnswer(const wire::IntentCall& call, rpc::Code code, std::string_view body) override;
+  void OnAnswer(const Messenger::Sent& call, rpc::Code code, std::string_view body) override;
   void OnFinished(log::IntentId intent, rpc::Code code);
   void OnVote(Transaction& transaction, uint32_t part, rpc::Code code, std::string_view body);
   void AskWitnesses();

@@ -38,7 +38,7 @@ void Inquirer::Ask(const log::Intent& intent, Rank rank) {
                   *this);
 }
 
-void Inquirer::OnAnswer(const wire::IntentCall& call, rpc::Code /*code*/,
+void Inquirer::OnAnswer(const Messenger::Sent& call, rpc::Code /*code*/,
                         std::string_view /*body*/) {
   asked_.erase(call.intent);
 }

@@ -33,7 +33,7 @@ class Inquirer final : Messenger::Listener {
   void AskForWaiters();
   void AskAboutOld();
   void Ask(const log::Intent& intent, Rank rank);
-  void OnAnswer(const wire::IntentCall& call, rpc::Code code, std::string_view body) override;
+  void OnAnswer(const Messenger::Sent& call, rpc::Code code, std::string_view body) override;
 
   io::Loop& loop_;
   Messenger& messenger_;

@@ -16,16 +16,17 @@ class Messenger::Call final : public client::PendingCall {
       : PendingCall({1s, 3s}),
         calls_(calls),
         listener_(listener),
-        is_heard_(listener.lifetime_.watch()),
-        item_{bytes_.Copy(bytes)} {
-    WEIR_CHECK(Decode(item_.call, call_));
-    key_ = wire::FirstKeyOf(call_.operations);
+        is_heard_(listener.lifetime_.watch()) {
+    item_.call = bytes_.Copy(bytes);
+    std::string_view operations;
+    WEIR_CHECK(Reader(item_.call)(kind_, intent_, operations));
+    key_ = wire::FirstKeyOf(operations);
   }
 
  private:
   friend Messenger;
 
-  bool prepares() const { return call_.kind == wire::IntentCall::Kind::kPrepare; }
+  bool prepares() const { return kind_ == wire::IntentCall::Kind::kPrepare; }
 
   bool Prepare(client::Link& /*link*/, Needs& needs) override {
     WEIR_CHECK(!may_have_prepared_);
@@ -49,9 +50,10 @@ class Messenger::Call final : public client::PendingCall {
   std::weak_ptr<const void> is_heard_;
   uint32_t place_ = 0;
   bool may_have_prepared_ = false;
-  KeptBytes<192> bytes_;
+  wire::IntentCall::Kind kind_{};
+  Fixed64 intent_;
   wire::IntentBatch::Item item_;
-  wire::IntentCall call_;
+  KeptBytes<168> bytes_;
 };
 
 struct Messenger::Calls {
@@ -88,7 +90,7 @@ void Messenger::Call::OnAnswer(client::Link& /*link*/, Code code, std::string_vi
 }
 
 void Messenger::Call::End(Code code, std::string_view body) {
-  if (!is_heard_.expired()) listener_.OnAnswer(call_, code, body);
+  if (!is_heard_.expired()) listener_.OnAnswer({kind_, intent_, key_}, code, body);
   calls_.pending.Remove(place_);
 }
 

@@ -13,11 +13,17 @@ namespace weir::owner {
 // to one lane travel as a batch.
 class Messenger {
  public:
+  struct Sent {
+    wire::IntentCall::Kind kind;
+    log::IntentId intent;
+    std::string_view key;  // To whose owner.
+  };
+
   class Listener {
    public:
     // A Prepare ends with kLost if it may have arrived, and otherwise as a write would. Any other
     // call is repeated for some seconds, and then ends with kBusy.
-    virtual void OnAnswer(const wire::IntentCall& call, rpc::Code code, std::string_view body) = 0;
+    virtual void OnAnswer(const Sent& call, rpc::Code code, std::string_view body) = 0;
 
    protected:
     ~Listener() = default;

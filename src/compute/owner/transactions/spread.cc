@@ -10,17 +10,6 @@ namespace {
 
 using Kind = Operation::Kind;
 
-std::string_view GroupOfStep(const Operation& step) { return GroupOf(step.key); }
-
-// Those of a list in the order of keys. A group's keys are adjacent, and its name sorts first.
-template <class T, class KeyOf>
-std::span<T> InGroup(std::span<T> all, std::string_view group, KeyOf key_of) {
-  const auto first = std::ranges::lower_bound(all, group, {}, key_of);
-  return {first, std::find_if(first, all.end(), [&](const T& one) {
-            return GroupOf(std::invoke(key_of, one)) != group;
-          })};
-}
-
 // A part needs no values to write. It must read a watched key, whose deadline the home judges.
 Operation ForPart(Operation step) {
   step.value = {};
@@ -39,55 +28,57 @@ Operation StepFor(const log::Mutation& mutation) {
 
 }  // namespace
 
-Spread::Spread(std::string_view operations) : operations_(bytes_.Copy(operations)) {
-  steps_.reserve(8);
-  WEIR_CHECK(wire::DecodeOperations(operations_, steps_));
-  may_skip_ = std::ranges::count(steps_, Kind::kIf, &Operation::kind) > 0;
-  const std::string_view home = GroupOfStep(steps_.front());
-  absl::InlinedVector<std::pair<std::string_view, const Operation*>, 8> others;
-  by_group_.reserve(steps_.size());
-  for (const Operation& step : steps_) {
-    const std::string_view group = GroupOfStep(step);
-    if (group == home) {
-      by_group_.push_back(step);
-    } else if (!IsIdle(step)) {
-      others.emplace_back(group, &step);
+Spread::Spread(std::string_view operations, std::span<const Operation> steps)
+    : step_count_(static_cast<uint32_t>(steps.size())) {
+  WEIR_CHECK(steps.size() <= UINT16_MAX);
+  const std::string_view home = GroupOf(steps.front().key);
+  absl::InlinedVector<uint32_t, 8> own;
+  absl::InlinedVector<std::pair<std::string_view, uint32_t>, 8> others;
+  for (uint32_t index = 0; index < step_count_; ++index) {
+    may_skip_ = may_skip_ || steps[index].kind == Kind::kIf;
+    if (const std::string_view group = GroupOf(steps[index].key); group == home) {
+      own.push_back(index);
+    } else if (!IsIdle(steps[index])) {
+      others.emplace_back(group, index);
     }
   }
+  operations_ = bytes_.Copy(operations);
+  steps_.reserve(steps.size() + own.size());
+  steps_.assign(steps.begin(), steps.end());
+  wire::Repoint(steps_, operations, operations_);
+  for (const uint32_t index : own) steps_.push_back(steps_[index]);
+
+  // Groups are in the order of their keys.
   std::ranges::sort(others);
+  values_.Reserve(others.size());
   for (size_t i = 0; i < others.size(); ++i) {
-    if (i == 0 || others[i].first != others[i - 1].first) edges_.push_back(by_group_.size());
-    by_group_.push_back(ForPart(*others[i].second));
+    const Operation step = ForPart(*by_part_.emplace_back(&steps_[others[i].second]));
+    values_.Want({&step, 1});
+    if (i + 1 < others.size() && others[i + 1].first == others[i].first) continue;
+    values_.SortFrom(Before(parts_.size()).values_end);
+    parts_.push_back(
+        {static_cast<uint16_t>(i + 1), static_cast<uint16_t>(values_.entries().size())});
   }
-  edges_.push_back(by_group_.size());
-  values_.Want(std::span(by_group_).subspan(edges_[0]));
-  values_.Sort();
 }
 
 void Spread::PutPrepare(size_t part, Buffer& out) const {
-  for (const Operation& step : StepsOf(part)) wire::EncodeOperation(out, step);
+  for (const Operation* step : StepsOf(part)) wire::EncodeOperation(out, ForPart(*step));
   // Any such step tells the part so.
   if (may_skip_) wire::EncodeOperation(out, {.kind = Kind::kIf, .key = KeyOf(part)});
 }
 
 bool Spread::TakeVote(size_t part, std::string_view keys) {
   Reader reader(keys);
-  for (Values::Entry& entry :
-       InGroup(values_.entries(), GroupOf(KeyOf(part)), &Values::Entry::key)) {
+  for (Values::Entry& entry : ValuesOf(part, values_.entries())) {
     wire::Vote::Key told;
     if (!reader(told) || told.key != entry.key()) return false;
     std::optional<Excerpt> value;
     if (told.size) value = {*told.size, told.offset, told.bytes, told.deadline};
     if (!entry.SetExcerpt(value)) return false;
     entry.foreign = {told.watch, told.is_shared};
+    has_deadlines_ = has_deadlines_ || told.deadline != 0;
   }
   return reader.done();
-}
-
-bool Spread::has_deadlines() const {
-  return std::ranges::any_of(values_.entries(), [](const Values::Entry& entry) {
-    return entry.Get().value_or(Excerpt{}).deadline != 0;
-  });
 }
 
 void Spread::SortMutations(Effect& effect) {
@@ -96,30 +87,32 @@ void Spread::SortMutations(Effect& effect) {
 
 void Spread::PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const {
   const size_t size_before = out.size();
-  const std::string_view group = GroupOf(KeyOf(part));
-  const auto is_shared = [this](std::string_view key) {
-    const Values::Entry* entry = values_.Find(key);
-    return entry != nullptr && entry->foreign.is_shared;
+  const std::span<const Values::Entry> values = ValuesOf(part, values_.entries());
+  const auto is_shared = [&](std::string_view key) {
+    const auto entry = std::ranges::lower_bound(values, key, {}, &Values::Entry::key);
+    return entry != values.end() && entry->foreign.is_shared && entry->key() == key;
   };
   // The home has seen these expire, so nobody may see them again. That holds if it fails too.
-  for (const Values::Entry& entry : InGroup(values_.entries(), group, &Values::Entry::key)) {
+  for (const Values::Entry& entry : has_deadlines_ ? values : values.first(0)) {
     const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline;
     if (deadline != 0 && deadline <= now.earliest)
       wire::EncodeOperation(out, StepFor({entry.key()}));
   }
-  const std::span mutations(effect.mutations.data(), effect.mutations.size());
-  for (const log::Mutation& mutation : InGroup(mutations, group, &log::Mutation::key)) {
-    if (!is_shared(mutation.key)) wire::EncodeOperation(out, StepFor(mutation));
+  // A group's keys are adjacent, and its name sorts first.
+  const std::string_view group = GroupOf(KeyOf(part));
+  for (auto next = std::ranges::lower_bound(effect.mutations, group, {}, &log::Mutation::key);
+       next != effect.mutations.end() && GroupOf(next->key) == group; ++next) {
+    if (!is_shared(next->key)) wire::EncodeOperation(out, StepFor(*next));
   }
-  for (const Operation& step : StepsOf(part)) {
-    if (effect.failure == wire::Failure::kNone && step.kind == Kind::kAdd && is_shared(step.key))
-      wire::EncodeOperation(out, step);
+  for (const Operation* step : StepsOf(part)) {
+    if (effect.failure == wire::Failure::kNone && step->kind == Kind::kAdd && is_shared(step->key))
+      wire::EncodeOperation(out, *step);
   }
   if (out.size() == size_before) wire::EncodeOperation(out, {.key = KeyOf(part)});
 }
 
 void Spread::DropParts(Effect& effect) const {
-  const std::string_view home = GroupOfStep(steps_.front());
+  const std::string_view home = GroupOf(steps_.front().key);
   const auto others = std::ranges::remove_if(
       effect.mutations, [&](const log::Mutation& one) { return GroupOf(one.key) != home; });
   effect.mutations.erase(others.begin(), others.end());
@@ -136,7 +129,7 @@ bool IsValid(const wire::IntentCall& call, std::span<const Operation> steps) {
     return !IsIdle(step) && step.kind != Kind::kEraseRange &&
            (!wire::UsesWatch(step) || wire::ReadsKey(step));
   };
-  return call.kind <= kAsk && call.floor_distance <= call.number && !steps.empty() &&
+  return call.floor_distance <= call.number && !steps.empty() &&
          call.own_key.size() <= kKeySizeMax && !wire::SpansGroups(steps) &&
          std::ranges::all_of(steps, fits);
 }

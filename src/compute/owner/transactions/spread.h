@@ -18,17 +18,17 @@ namespace weir::owner {
 // A part only locks and reads. The home evaluates all steps, and hands each part the result.
 class Spread {
  public:
-  // Requires valid operations. It keeps a copy.
-  explicit Spread(std::string_view operations);
+  // Requires valid steps, and the operations that they were decoded from. It keeps a copy.
+  Spread(std::string_view operations, std::span<const Operation> steps);
   Spread(const Spread&) = delete;
   Spread& operator=(const Spread&) = delete;
 
   std::string_view operations() const { return operations_; }
-  std::span<const Operation> steps() const { return steps_; }
-  std::span<const Operation> home_steps() const { return std::span(by_group_).first(edges_[0]); }
+  std::span<const Operation> steps() const { return std::span(steps_).first(step_count_); }
+  std::span<const Operation> home_steps() const { return std::span(steps_).subspan(step_count_); }
 
-  size_t part_count() const { return edges_.size() - 1; }
-  std::string_view KeyOf(size_t part) const { return StepsOf(part).front().key; }
+  size_t part_count() const { return parts_.size(); }
+  std::string_view KeyOf(size_t part) const { return StepsOf(part).front()->key; }
   // The operations of its Prepare.
   void PutPrepare(size_t part, Buffer& out) const;
   // False unless they are just the keys that the part was to read.
@@ -36,7 +36,7 @@ class Spread {
 
   // The rest requires all votes.
   const Values& values() const { return values_; }
-  bool has_deadlines() const;
+  bool has_deadlines() const { return has_deadlines_; }
   // The operations of its Finish, given the effect of all steps at that time.
   void PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const;
   // Must come before that.
@@ -45,18 +45,30 @@ class Spread {
   void DropParts(Effect& effect) const;
 
  private:
-  std::span<const Operation> StepsOf(size_t part) const {
-    return std::span(by_group_).subspan(edges_[part], edges_[part + 1] - edges_[part]);
+  // Where its own end in `by_part_` and in `values_`. They begin where those before it end.
+  struct Part {
+    uint16_t steps_end = 0;
+    uint16_t values_end = 0;
+  };
+
+  Part Before(size_t part) const { return part == 0 ? Part{} : parts_[part - 1]; }
+  std::span<const Operation* const> StepsOf(size_t part) const {
+    return {by_part_.data() + Before(part).steps_end, by_part_.data() + parts_[part].steps_end};
+  }
+  template <class Entry>
+  std::span<Entry> ValuesOf(size_t part, std::span<Entry> all) const {
+    return all.first(parts_[part].values_end).subspan(Before(part).values_end);
   }
 
-  KeptBytes<320> bytes_;
   std::string_view operations_;
-  std::vector<Operation> steps_;
-  // The home's, and then each part's as that gets them. The groups end at the edges.
-  std::vector<Operation> by_group_;
-  absl::InlinedVector<uint32_t, 4> edges_;
+  std::vector<Operation> steps_;  // All, and then the home's again.
+  uint32_t step_count_ = 0;
   bool may_skip_ = false;
+  bool has_deadlines_ = false;
+  absl::InlinedVector<Part, 4> parts_;
+  absl::InlinedVector<const Operation*, 4> by_part_;
   Values values_;
+  KeptBytes<224> bytes_;
 };
 
 // Whether a part or a home can take the call, which has these steps.

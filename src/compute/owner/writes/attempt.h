@@ -75,11 +75,12 @@ struct Attempt : AttemptFields {
   // Makes it the home's share of a transaction across groups.
   void SpreadOut(Sender sender) {
     across = std::make_shared<Coordinator::Transaction>(
-        operations, wire::IntentCall{.client = client,
-                                     .number = number,
-                                     .floor_distance = floor_distance,
-                                     .party = party,
-                                     .sender = sender});
+        operations, steps,
+        wire::IntentCall{.client = client,
+                         .number = number,
+                         .floor_distance = floor_distance,
+                         .party = party,
+                         .sender = sender});
     operations = across->operations();
     steps = across->home_steps();
   }
@@ -127,11 +128,7 @@ class KeptAttempt : public Attempt {
     const std::string_view old = std::exchange(operations, bytes_.Copy(operations));
     steps_.assign(steps.begin(), steps.end());
     steps = {steps_.data(), steps_.size()};
-    for (Operation& step : steps_) {
-      for (std::string_view* field : {&step.key, &step.value, &step.expected}) {
-        *field = operations.substr(field->empty() ? 0 : field->data() - old.data(), field->size());
-      }
-    }
+    wire::Repoint({steps_.data(), steps_.size()}, old, operations);
   }
   KeptAttempt(const KeptAttempt&) = delete;
   KeptAttempt& operator=(const KeptAttempt&) = delete;

@@ -71,13 +71,12 @@ void Values::Want(std::span<const Operation> steps, bool has_deadlines) {
   }
 }
 
-void Values::Sort() {
-  if (entries_.size() < 2) return;
-  if (!std::ranges::is_sorted(entries_, {}, &Entry::key_)) {
-    std::ranges::sort(entries_, {}, &Entry::key_);
-  }
-  Entry* kept = entries_.begin();
-  for (Entry& entry : entries().subspan(1)) {
+void Values::SortFrom(size_t first) {
+  const std::span<Entry> rest = entries().subspan(first);
+  if (rest.size() < 2) return;
+  if (!std::ranges::is_sorted(rest, {}, &Entry::key_)) std::ranges::sort(rest, {}, &Entry::key_);
+  Entry* kept = rest.data();
+  for (Entry& entry : rest.subspan(1)) {
     if (entry.key_ == kept->key_) {
       kept->only_erased_ &= entry.only_erased_;
       kept->whole_ |= entry.whole_ || kept->parts_.size() > kPartCountMax;

@@ -71,13 +71,16 @@ class Values {
   // Adds the keys that the steps must read. Sort() must follow the last call.
   // A watch must read too if its key may have a deadline.
   void Want(std::span<const Operation> steps, bool has_deadlines = false);
+  void Reserve(size_t count) { entries_.reserve(count); }
   void Clear() { entries_.clear(); }
   // They must be read again.
   void Forget() {
     for (Entry& entry : entries_) entry.known_ = false;
   }
   // Leaves one entry for each key.
-  void Sort();
+  void Sort() { SortFrom(0); }
+  // The same, where the first so many are sorted and have lower keys than the rest.
+  void SortFrom(size_t first);
 
   Entry* Find(std::string_view key);
   const Entry* Find(std::string_view key) const { return const_cast<Values*>(this)->Find(key); }
