@@ -124,8 +124,13 @@ Rank Locks::OldestAgainst(const log::Lock& lock) const {
 
 std::optional<Rank> Locks::OldestBehind(const log::Intent& intent) const {
   Rank oldest = kNoRank;
-  for (const log::Lock& lock : intent.locks) oldest = std::min(oldest, OldestAgainst(lock));
-  return oldest == kNoRank ? std::nullopt : std::optional(oldest);
+  bool is_awaited = false;
+  for (const log::Lock& lock : intent.locks) {
+    oldest = std::min(oldest, OldestAgainst(lock));
+    // An addition may wait for an earlier one of its client.
+    is_awaited = is_awaited || !keys_.find(lock.key)->second.waiters.empty();
+  }
+  return is_awaited || oldest != kNoRank ? std::optional(oldest) : std::nullopt;
 }
 
 std::optional<Duration> Locks::LongestWait() const {

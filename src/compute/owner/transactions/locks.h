@@ -69,7 +69,7 @@ class Locks {
 
   // For how long the request has waited that has done so longest. Nothing if none waits.
   std::optional<Duration> LongestWait() const;
-  // The oldest whom the intent keeps waiting.
+  // If the intent may keep anybody waiting: the oldest whose lock it conflicts with, or UINT64_MAX.
   std::optional<Rank> OldestBehind(const log::Intent& intent) const;
 
  private:

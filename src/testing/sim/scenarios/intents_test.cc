@@ -182,6 +182,27 @@ TEST_F(Intents, APartThatIsOutOfReachKeepsNoOtherKeyLocked) {
   EXPECT_EQ(scene_.Get("b"), "2");
 }
 
+// As after a fail-over of its home, where the transaction was then tried again.
+TEST_F(Intents, AnAdditionFollowsItsClientsEarlierOneAndDoesNotWaitLong) {
+  constexpr uint64_t kNumber = uint64_t{1} << 62;
+  Buffer steps;
+  wire::EncodeOperation(steps, Add("b", 1));
+  const std::string item = Encoded(Encoded(wire::IntentCall{
+      .intent = 7, .operations = steps.view(), .own_key = "x", .client = 5, .number = kNumber}));
+  ASSERT_TRUE(scene_.Call(wire::IntentBatch{item}));
+  ASSERT_TRUE(
+      scene_.Call(wire::Write{.client = 6, .number = kNumber + 1, .operations = steps.view()}));
+  EXPECT_EQ(CountLeft(), 1);
+  const Duration began = scene_.now();
+  ASSERT_TRUE(
+      scene_.Call(wire::Write{.client = 5, .number = kNumber + 1, .operations = steps.view()}));
+  EXPECT_EQ(CountLeft(), 0);
+  EXPECT_LT(scene_.now() - began, 20ms);
+  // Nor can it come again.
+  ASSERT_TRUE(scene_.Call(wire::IntentBatch{item}));
+  EXPECT_EQ(CountLeft(), 0);
+}
+
 TEST_F(Intents, OneThatNobodyOwnsIsClosedUnasked) {
   Buffer steps;
   wire::EncodeOperation(steps, Increment("b"));
