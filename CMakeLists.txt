@@ -86,6 +86,7 @@ endif()
 if(WEIR_TESTS AND WEIR_BENCHMARKS)
   weir_program(weir-replay ${PROJECT_SOURCE_DIR}/benchmarks/replay.cc weir_bench CLI11::CLI11)
   weir_program(weir-follow ${PROJECT_SOURCE_DIR}/benchmarks/follow.cc weir_client CLI11::CLI11)
+  weir_program(weir-ages ${PROJECT_SOURCE_DIR}/benchmarks/ages.cc weir_bench CLI11::CLI11)
   file(GLOB wire_model CONFIGURE_DEPENDS benchmarks/wire_model/*.cc)
   weir_program(weir-wire-model "${wire_model}" CLI11::CLI11 nlohmann_json::nlohmann_json
                Threads::Threads)

@@ -30,8 +30,8 @@ from pathlib import Path
 
 from fleet import ETCD, Figures, Fleet, Row, now
 
-STEPS = ["idle", "status", "snapshot", "load", "resp", "proxies", "failover", "restart"]
-EVENTS = ["marks", "pair", "fill", "grow", "drain", "zone", "replace"]
+STEPS = ["idle", "status", "snapshot", "backup", "load", "resp", "proxies", "failover", "restart"]
+EVENTS = ["marks", "pair", "fill", "grow", "drain", "zone", "replace", "recover"]
 CRASH = re.compile(r"broken invariant|terminate called|Sanitizer")
 
 
@@ -125,6 +125,45 @@ class Run(Fleet):
 
     def step_snapshot(self) -> None:
         self.note("snapshot_ms", self.snapshots(4))
+
+    def step_backup(self) -> None:
+        """A point is taken every 3 s, so one that takes 2 s leaves a lag of up to 5."""
+        self.nodes["backup"] = {"metrics": "127.0.0.1:3999"}
+        with self.load() as result:
+            began = now()
+            self.launch("backup", [self.weir, "backup", str(self.dir / "backup"),
+                                   f"--etcd-endpoints={ETCD}", "--metrics=127.0.0.1:3999"])
+            lags = [0.0]
+
+            def has_a_point() -> bool:
+                lags.append(self.metrics("backup")["weir_backup_lag_seconds"])
+                return lags[-1] < lags[-2]
+
+            first_s, began, lags = self.wait("backup", has_a_point, began), time.time(), []
+            while time.time() < began + self.flags.seconds:
+                lags.append(round(self.metrics("backup")["weir_backup_lag_seconds"], 1))
+                time.sleep(0.1)
+            ended = time.time()
+            self.stop(["backup"])
+        self.note("backup", {"first_point_s": first_s, "lag_s": [min(lags), max(lags)],
+                             **self.waits(result, began, ended)})
+
+    def step_recover(self) -> None:
+        """All nodes crash, and two zones of three lose their disks."""
+        computes, memories = self.names("compute"), self.names("memory")
+        self.stop(computes + memories)
+        for name in memories + computes:
+            if name in memories and self.nodes[name]["zone"] > 0:
+                shutil.rmtree(self.dir / name)
+            self.start(name)
+        self.wait("recover", lambda: all(node["up"] for node in self.status()["nodes"]))
+        time.sleep(5)
+        began = now()
+        done = self.command("recover", "--accept-loss", "--no-unlisted-nodes")
+        self.note("recover", {"exit": done.returncode, "s": round(now() - began, 1),
+                              "reopened": (done.stdout + done.stderr).count("Reopened "),
+                              "healthy_s": self.wait("recover", self.is_healthy, began),
+                              **self.spent()})
 
     def costs_under(self, name: str, *words: str) -> None:
         with self.load(*words) as result:

@@ -190,7 +190,9 @@ struct ListLogFiles {
   };
 
   uint64_t after = 0;  // The `last` of the page before.
-  WEIR_FIELDS(after)
+  // The extents may then be any that have the same positions as the files, and so far fewer.
+  Since<14, bool, IfUnknown::kOmit> merged;
+  WEIR_FIELDS(after, merged)
 };
 
 // Has the node copy a peer's file. kExpired if that is gone, and kTooLarge if there is no room.
