@@ -52,7 +52,7 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Sh
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }),
       held_timer_(loop, [this] { SendHeld(); }),
-      close_all_(loop, [this] { CloseAll(); }) {}
+      close_all_(loop, [this] { CloseAll(); }, io::Deferred::Runs::kLast) {}
 
 bool Dispatcher::ShedsUnderOverload(std::string_view key) {
   const Target target = locator_.QuickTarget(key);

@@ -155,9 +155,7 @@ class Reads {
   // This turn's batches, and those of them that lookups may join.
   std::vector<Id> unsent_;
   absl::flat_hash_map<std::pair<const Replicator*, rpc::Sheddable>, Batch*> open_;
-  // Writes begin their reads at the end of the turn, so the batches leave behind that.
-  io::Deferred launch_{loop_, [this] { Launch(); }};
-  io::Deferred turn_end_{loop_, [this] { launch_.Schedule(); }};
+  io::Deferred turn_end_{loop_, [this] { Launch(); }, io::Deferred::Runs::kLast};
   Buffer scratch_;
   // Every batch that was sent is in one of these, until it is found to have been answered.
   WaitQueue<Id> fresh_;

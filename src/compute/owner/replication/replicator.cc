@@ -48,7 +48,9 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       commit_waiters_(lane.loop, kPatience, GiveUp),
       round_waiters_(lane.loop, kPatience, GiveUp),
       floor_(adoption.floor.value_or(Floor(began_))),
-      turn_end_(lane.loop, [this] { EndTurn(); }),
+      news_(lane.loop, [this] { TakeNews(); }),
+      turn_end_(
+          lane.loop, [this] { EndTurn(); }, io::Deferred::Runs::kLast),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
       third_timer_(lane.loop, [this] { ScheduleTurnEnd(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
@@ -357,9 +359,13 @@ void Replicator::JoinTurn() {
   turn_end_.Schedule();
 }
 
-void Replicator::EndTurn() {
-  // This may admit waiting writes and start reads, which then leave with the rest.
+// This may admit waiting writes and start reads, which then leave with the rest.
+void Replicator::TakeNews() {
   if (std::exchange(has_news_, false)) AdvanceQuorum();
+}
+
+void Replicator::EndTurn() {
+  TakeNews();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   CloseWrites();
   turn_end_scheduled_ = false;  // Only now, as what the steps above have added leaves at once.

@@ -195,6 +195,7 @@ class Replicator {
   bool CompleteIsDue() const;
   void ScheduleTurnEnd() {
     has_news_ = true;
+    news_.Schedule();
     ScheduleSends();
   }
   // Enough for new writes and rounds, which neither commit anything nor make room.
@@ -202,6 +203,7 @@ class Replicator {
     if (!std::exchange(turn_end_scheduled_, true)) JoinTurn();
   }
   void JoinTurn();
+  void TakeNews();
   void EndTurn();
   void AdvanceQuorum();
   Position HeldByThree() const;
@@ -270,6 +272,7 @@ class Replicator {
 
   Epoch rival_epoch_ = 0;
   LaneId rival_;
+  io::Deferred news_;
   io::Deferred turn_end_;
   io::Timer idle_timer_;
   io::Timer third_timer_;
