@@ -147,7 +147,8 @@ class ReplicaBalancer::Search {
         });
   }
 
-  // Both nodes stay so near their shares that this leaves nothing to even out.
+  // Both nodes stay so near their shares that this leaves nothing to even out. Evening out needs
+  // a gap of one copy more than its slack, and a little of that is used too.
   void CutLinks() {
     seeks_dear_ = now_ >= replica_balancer_.next_dear_search_;
     if (seeks_dear_) replica_balancer_.next_dear_search_ = now_ + kTimeBetweenDearSearches;
@@ -204,7 +205,9 @@ class ReplicaBalancer::Search {
   // Whether the node does not overshoot its share when it gains the copy, or with -1, loses it.
   static bool StaysNearShare(const Range& range, const Node& node, int sign) {
     const RelativeLoad& own = range.relative_load;
-    return sign * (own.Rate(node.relative_load) - 1) + own.Rate(own) <= kLastingSlack / 2;
+    const double size = own.Rate(own);
+    const double gap_max = kLastingSlack + std::min(size, kLastingSlack / 3);
+    return sign * (own.Rate(node.relative_load) - 1) + size <= gap_max / 2;
   }
 
   // A move that parts two copies in one zone may fill its node as far as a repair.
