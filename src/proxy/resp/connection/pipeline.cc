@@ -332,9 +332,9 @@ bool Pipeline::WasGivenUp(Number number) {
 }
 
 bool Pipeline::LetsWritesPass(Number number) const {
-  const Slot& slot = window_.at(number);
   // The store orders transactions across groups only within a party.
-  if (number < party_since_) return slot.is_write() && slot.state == State::kDone;
+  if (number < party_since_) return false;
+  const Slot& slot = window_.at(number);
   // Once the leader has failed, the riders ahead of this one may be reading the store.
   if (slot.state == State::kRiding) {
     const Slot& leader = window_.at(LeaderOf(number));
