@@ -8,8 +8,8 @@ namespace {
 using rpc::Code;
 using Kind = wire::IntentCall::Kind;
 
-// For so long a transaction may keep a younger request waiting. It doubles each time that it has
-// not been enough, so that one which is merely slow still ends.
+// For so long a transaction may keep a younger request waiting. It about doubles each time that it
+// has not been enough, so that one which is merely slow still ends.
 constexpr Duration kFirstPatience = 20ms;
 // Its own steps, a value that one of them rewrites, and the home's key for each part.
 constexpr size_t kDeliveriesSizeMax = 3 * kMiB;
@@ -67,7 +67,10 @@ void Coordinator::Advance(Transaction& transaction) {
   }
   if (transaction.unanswered_count_ > 0) {
     transaction.asked_at_ = lane_.loop.now();
-    if (std::exchange(transaction.was_slow_, false)) transaction.patience_ *= 2;
+    // By chance, or two that wait for each other might always give way together.
+    if (std::exchange(transaction.was_slow_, false))
+      transaction.patience_ +=
+          transaction.patience_ / 2 + Duration(lane_.loop.Random() % transaction.patience_.count());
     return;
   }
   if (transaction.origin_.sender == kNobody) return wake_(transaction.tag_);

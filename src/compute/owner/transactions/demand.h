@@ -24,9 +24,11 @@ struct Demand {
   };
 
   Kind kind = Kind::kRead;
-  Rank rank = 0;
-  // Prepares up to this rank may pass it, though they are younger.
+  Rank rank = 0;  // Younger holders give way to it.
+  // It may count as younger than that when locks are granted: to those whom it would keep waiting,
+  // and to those who would keep it waiting.
   Rank yields_to = 0;
+  Rank waits_for = 0;
   absl::InlinedVector<Key, 2> keys;  // In order.
   std::optional<Bounds> interval;    // In place of those. A kWrite needs it all to itself.
   // A write lands behind its client's additions below this floor, which may have ended as unknown.

@@ -31,7 +31,7 @@ struct Locks::Waiter {
   Locks* locks;
   Demand demand;  // Its keys point into the table.
   Place place;
-  Rank barrier = 0;  // Younger Prepares wait behind it.
+  Rank barrier = 0;
   Instant since;
   Wake wake;  // Null once it has run.
   Ticket self;
@@ -99,15 +99,16 @@ bool Locks::IsFreeFor(const Demand& demand) const {
   return std::ranges::none_of(demand.keys, [&](const log::Lock& lock) {
     const auto found = keys_.find(lock.key);
     return (found != keys_.end() && stands_in_way(found->second, lock.mode)) ||
-           (demand.kind == Demand::Kind::kPrepare && OldestAgainst(lock) < demand.rank);
+           (demand.kind == Demand::Kind::kPrepare &&
+            OldestAgainst(lock, &Key::barriers) < std::max(demand.rank, demand.waits_for));
   });
 }
 
-Rank Locks::OldestAgainst(const log::Lock& lock) const {
+Rank Locks::OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const {
   if (waiters_.empty()) return kNoRank;
   Rank oldest = kNoRank;
   if (const auto found = keys_.find(lock.key); found != keys_.end()) {
-    const auto& waiters = found->second.waiters;
+    const Ranks& waiters = found->second.*ranks;
     for (const Mode mode : {Mode::kRead, Mode::kAdd, Mode::kWrite}) {
       const auto first = waiters.lower_bound({mode, 0});
       if (first != waiters.end() && first->first == mode && Conflict(mode, lock.mode))
@@ -117,7 +118,7 @@ Rank Locks::OldestAgainst(const log::Lock& lock) const {
   for (const auto& [place, waiter] : interval_waiters_) {
     const Demand& demand = waiter->demand;
     if (Conflict(ModeOfInterval(demand), lock.mode) && demand.interval->Contains(lock.key))
-      return std::min(oldest, waiter->barrier);
+      return std::min(oldest, demand.rank);
   }
   return oldest;
 }
@@ -126,7 +127,7 @@ std::optional<Rank> Locks::OldestBehind(const log::Intent& intent) const {
   Rank oldest = kNoRank;
   bool is_awaited = false;
   for (const log::Lock& lock : intent.locks) {
-    oldest = std::min(oldest, OldestAgainst(lock));
+    oldest = std::min(oldest, OldestAgainst(lock, &Key::waiters));
     // An addition may wait for an earlier one of its client.
     is_awaited = is_awaited || !keys_.find(lock.key)->second.waiters.empty();
   }
@@ -152,14 +153,15 @@ void Locks::RemoveIfUnused(Keys::iterator key) {
 
 Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
   auto waiter = std::make_shared<Waiter>(*this, demand);
-  waiter->barrier = std::min(std::max(demand.rank, demand.yields_to), kNoRank - 1);
+  waiter->barrier = std::max({demand.rank, demand.yields_to, demand.waits_for});
   waiter->place = {demand.rank, ++waiter_count_};
   waiter->since = loop_.now();
   waiter->wake = std::move(wake);
   for (Demand::Key& wanted : waiter->demand.keys) {
     auto& [name, key] = *FindOrAdd(wanted.key);
     wanted.key = name;
-    key.waiters.emplace(wanted.mode, waiter->barrier);
+    key.waiters.emplace(wanted.mode, demand.rank);
+    key.barriers.emplace(wanted.mode, waiter->barrier);
   }
   waiters_.emplace(waiter->place, waiter.get());
   if (demand.interval) interval_waiters_.emplace(waiter->place, waiter.get());
@@ -174,8 +176,10 @@ void Locks::Detach(Ticket ticket) { ticket->self = std::move(ticket); }
 void Locks::Remove(Waiter& waiter) {
   for (const Demand::Key& wanted : waiter.demand.keys) {
     const auto key = keys_.find(wanted.key);
-    auto& waiters = key->second.waiters;
-    waiters.erase(waiters.find({wanted.mode, waiter.barrier}));
+    Ranks& waiters = key->second.waiters;
+    Ranks& barriers = key->second.barriers;
+    waiters.erase(waiters.find({wanted.mode, waiter.demand.rank}));
+    barriers.erase(barriers.find({wanted.mode, waiter.barrier}));
     RemoveIfUnused(key);
   }
   waiters_.erase(waiter.place);

@@ -75,6 +75,8 @@ class Locks {
  private:
   using Mode = log::Lock::Mode;
 
+  using Ranks = absl::btree_multiset<std::pair<Mode, Rank>>;
+
   struct Key {
     bool is_hidden() const { return is_written || !adders.empty() || closing_count > 0; }
     bool is_used() const { return is_hidden() || reader_count > 0 || !waiters.empty(); }
@@ -90,7 +92,8 @@ class Locks {
     // The narrowest of any lock since there was none.
     int64_t floor = INT64_MIN;
     int64_t ceiling = INT64_MAX;
-    absl::btree_multiset<std::pair<Mode, Rank>> waiters;
+    Ranks waiters;
+    Ranks barriers;  // Of the same. Younger Prepares wait behind them.
   };
   using Keys = std::map<std::string, Key, KeyLess>;
   using Place = std::pair<Rank, uint64_t>;
@@ -99,7 +102,7 @@ class Locks {
   Keys::iterator FindOrAdd(std::string_view key);
   void RemoveIfUnused(Keys::iterator key);
   bool IsFreeFor(const Demand& demand) const;
-  Rank OldestAgainst(const log::Lock& lock) const;
+  Rank OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const;
   void Uncover(Position commit);
   void Remove(Waiter& waiter);
   void ReviewSoon();

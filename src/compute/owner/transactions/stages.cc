@@ -12,6 +12,9 @@ namespace {
 using rpc::Code;
 using Role = Attempt::Role;
 
+// A home whose clock is behind would otherwise pass all who wait, for as long as it is.
+constexpr Duration kSeniorityMax = 500ms;
+
 Counter lock_waits("weir_owner_lock_waits_total",
                    "Requests that waited for a lock of a transaction across groups");
 
@@ -99,9 +102,11 @@ Demand Writes::DemandOf(const Attempt& write, const Values& values) const {
   } else {
     ListKeys(write.steps, values, MaySkip(write), demand);
   }
+  const Duration age = lane_.loop.now() - lane_.replies.ArrivalOf(write.to);
+  demand.rank = write.across ? write.across->rank() : lane_.loop.WallTime() - age.count();
   if (write.role == Role::kPrepare) {
     demand.kind = Demand::Kind::kPrepare;
-    demand.rank = write.call().rank;
+    demand.waits_for = std::exchange(demand.rank, write.call().rank) - kSeniorityMax.count();
   }
   return demand;
 }
@@ -117,14 +122,11 @@ std::optional<Writes::Stage> Writes::HeedTransactions(Group& batch) {
     if (Kept waiting = TakeAside(batch)) siding_.Add(std::move(waiting));
     return Stage::kDeciding;
   }
+  if (write.tag != 0) siding_.GiveUpPlace(write.tag);
   if (write.role == Role::kWrite && locks_.empty()) return std::nullopt;
   Demand demand = DemandOf(write, batch.values());
   if (locks_.Admits(demand))
     return write.role == Role::kPrepare ? std::optional(Open(batch, demand)) : std::nullopt;
-  if (write.role == Role::kWrite) {
-    const Duration age = lane_.loop.now() - lane_.replies.ArrivalOf(write.to);
-    demand.rank = write.across ? write.across->rank() : lane_.loop.WallTime() - age.count();
-  }
   if (Kept waiting = TakeAside(batch)) siding_.AddLocked(std::move(waiting), locks_, demand);
   return Stage::kDeciding;
 }

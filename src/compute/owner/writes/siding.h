@@ -48,6 +48,8 @@ class Siding {
 
   // Looks at the write again by the end of the turn.
   void Wake(uint64_t tag);
+  // For a write that is about to ask for its keys again, and must not wait behind itself.
+  void GiveUpPlace(uint64_t tag) { entries_.at(tag).ticket = nullptr; }
   void OnEnded(uint64_t tag);
   // Forgets all. Returns those that wait, oldest first.
   std::vector<Kept> Clear();

@@ -132,6 +132,16 @@ TEST_F(Intents, TwoThatLockEachOthersHomeBothEnd) {
   EXPECT_EQ(scene_.Get("a"), "2");
 }
 
+// Each may or may not have the money, by how the other ends.
+TEST_F(Intents, TwoThatPayEachOtherAtTheirFloorsBothEndSoon) {
+  scene_.Put("x", "0");
+  const Call& one = Begin({Add("x", 5), Add("a", -5), Floor("a")});
+  const Call& other = Begin({Add("a", 5), Add("x", -5), Floor("x")});
+  scene_.Pass(20ms);
+  EXPECT_EQ(one.code, Code::kCheckFailed);
+  EXPECT_EQ(other.code, Code::kCheckFailed);
+}
+
 TEST_F(Intents, ALookupOfACounterThatIsNeverFreeIsAnsweredSoon) {
   for (int count = 0; count < 600; ++count)
     scene_.After(count * 500us, [this] { Begin(Payment(0)); });
