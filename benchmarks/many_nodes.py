@@ -45,6 +45,7 @@ def parse_flags() -> argparse.Namespace:
     add("--compute", type=int, help="of the nodes; a third by default")
     add("--fill-keys", type=int, default=1_000_000, help="for the step fill")
     add("--ranges-per-node", type=int, default=50)
+    add("--splitters", type=int, default=1, help="commands that make the ranges, side by side")
     add("--rate-per-node", type=int, default=20, help="SETs a second, with as many lookups")
     add("--keys-per-node", type=int, default=1000)
     add("--pool-size", default="256MiB")
@@ -87,9 +88,10 @@ class Run(Fleet):
             due = sorted(set(range(0, total, step)) - done)
             done.update(due)
             keys = [f"--and=ledger/{{trip:{number * 16**6 // total:06x}" for number in due]
-            size = max(len(keys) // 12 + 1, 100)  # One command makes its splits one at a time.
-            with ThreadPoolExecutor(12) as pool:
-                list(pool.map(self.split, (keys[i:i + size] for i in range(0, len(keys), size))))
+            count_each = len(keys) // self.flags.splitters + 1
+            with ThreadPoolExecutor(self.flags.splitters) as pool:
+                list(pool.map(self.split, (keys[first:first + count_each]
+                                           for first in range(0, len(keys), count_each))))
             self.note(f"split_into_{len(done)}", self.spent())
             # Copies follow an owner after 15 s, which costs less while they are few.
             self.rest("spread", 17 if len(done) > count else 2)

@@ -178,9 +178,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   // For the requests that are about to look for their ranges. The lane may have been frozen since
   // its turn began.
-  void BeginLocating(size_t request_count) {
+  void BeginLocating(size_t request_count, bool for_clients = true) {
     lane_.loop.CountRequest(request_count);
-    standbys_.NoteRequest();
+    if (for_clients) standbys_.NoteRequest();
     located_at_ = lane_.loop.ExactNow();
     is_isolated_ = lane_.directory.isolation().HoldsAt(located_at_);
   }
@@ -188,7 +188,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   // Null if the request was parked, refused or redirected instead. Items have begun together.
   template <class To, class Request>
   ServedRange* Locate(To to, const Request& request, const Target& target) {
-    if constexpr (!std::same_as<To, ItemRequester>) BeginLocating(1);
+    // The cluster's own upkeep is no reason to beat to the standbys.
+    constexpr bool kIsUpkeep =
+        std::same_as<Request, wire::Confirm> || std::same_as<Request, wire::Split>;
+    if constexpr (!std::same_as<To, ItemRequester>) BeginLocating(1, !kIsUpkeep);
     ServedRange* range = FindServed(target);
     if (range == nullptr) range = LocateUnserved(to, request, target);
     if (range == nullptr || !is_isolated_) return range;

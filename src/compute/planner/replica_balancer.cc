@@ -44,6 +44,11 @@ constexpr Duration kTimeBetweenDearSearches = 2s;
 // nothing.
 constexpr double kDearLoadShareMin = 0.5;
 
+// Every compute node hears of each move, and small copies move quickly. So the more memory nodes
+// there are, the fewer ranges move such copies at once: this many, divided by their number.
+constexpr size_t kCheapMovesTimesNodes = 8192;
+constexpr size_t kCheapMovesMin = 16;
+
 // A new copy stays for this long. Small ones would otherwise follow every swing of the large.
 constexpr Duration kCooldown = 10s;
 
@@ -169,6 +174,7 @@ class ReplicaBalancer::Search {
       return std::tie(fit, affinity, owner.node, owner.lane, gain);
     });
     for (const Swap& found : swaps.list) {
+      if (MustWait(*found.range)) continue;
       const std::optional<Swap> swap = Best(*found.range, *found.from, swaps.wanted);
       if (!swap) continue;
       Arrivals& arrivals = replica_balancer_.arrivals_[std::string(swap->to->name)];
@@ -180,6 +186,13 @@ class ReplicaBalancer::Search {
   }
 
  private:
+  bool MustWait(const Range& range) const {
+    const auto& moves = replica_balancer_.moves_;
+    return range.bytes <= kCheapBytesMax && !moves.contains(range.view->id()) &&
+           moves.size() >=
+               std::max(kCheapMovesTimesNodes / placement_.nodes().size(), kCheapMovesMin);
+  }
+
   bool MayFollowOwner(const Range& range) const {
     if (range.bytes <= kCheapBytesMax) return range.owned_for >= kOwnerSettlingTime;
     return seeks_dear_ && range.owned_for >= kDearSettlingTime &&
@@ -256,6 +269,7 @@ class ReplicaBalancer::Search {
   Swaps Find(absl::FunctionRef<bool(const Range&, const Node& from)> may_leave, Wanted wanted) {
     Swaps swaps{.wanted = std::move(wanted)};
     for (Range& range : ranges_) {
+      if (MustWait(range)) continue;
       for (size_t i = 0; i < kReplicaCount; ++i) {
         const Node& from = *range.nodes[i];
         if (&from != range.members[i] || !may_leave(range, from)) continue;
