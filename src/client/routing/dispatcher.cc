@@ -13,6 +13,8 @@ namespace {
 
 using rpc::Code;
 
+// An owner holds a call for so long while it waits for its replicas.
+constexpr Duration kAliveTime = 2s;
 constexpr Duration kTick = 4ms;
 // So many calls take their cache misses side by side as they begin.
 constexpr size_t kFreshCountMax = 16;
@@ -239,8 +241,8 @@ void Dispatcher::Review(PendingCall& pending_call) {
   if (pending_call.unanswered_) {
     // An owner that has named its obstacle is probably still waiting for that.
     const std::string silence = fmt::format("{} did not answer", pending_call.link_->address());
-    return GiveUp(pending_call, Code::kRetry,
-                  pending_call.link_->suspect() ? silence : reason_or(silence));
+    const bool is_alive = loop_.now() < pending_call.link_->caller().last_heard() + kAliveTime;
+    return GiveUp(pending_call, Code::kRetry, is_alive ? reason_or(silence) : silence);
   }
   const Duration age = clock_ - pending_call.started_;
   Path& path = locator_.PathOf(pending_call.key_);

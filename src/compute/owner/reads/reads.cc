@@ -6,6 +6,7 @@
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/base/fetch_ahead.h"
+#include "compute/owner/replication/absentees.h"
 
 namespace weir::owner {
 namespace {
@@ -417,10 +418,11 @@ template <class Call>
 void Reads<Call>::OnRound(Id id, bool ours) {
   Batch* batch = batches_.Find(id);
   if (batch == nullptr) return;
+  const std::string why = ours ? "" : NamingAbsentees("the range has no quorum", *batch->log);
   WEIR_CHECK(ReadAnswers(batch->unconfirmed.view(), [&](const wire::Answer& answer) {
     Read& read = batch->reads[answer.index];
     WEIR_CHECK(std::exchange(read.stage, Read::Stage::kDone) == Read::Stage::kUnconfirmed);
-    ours ? Deliver(*batch, read, answer.body) : Fail(read.recipient, Code::kRetry, {});
+    ours ? Deliver(*batch, read, answer.body) : Fail(read.recipient, Code::kRetry, why);
   }));
   batch->unconfirmed.Clear();
   batch->awaits_round = false;
@@ -468,7 +470,7 @@ void Reads<Call>::OnLate(Id id) {
     }
   }
   if (loop_.now() >= batch->deadline)
-    FailAsked(*batch, Code::kBusy, "no replica of the range answers");
+    FailAsked(*batch, Code::kBusy, NamingAbsentees("no replica of the range answers", *batch->log));
   if (batch->asked_count == 0) return Settle(id);
   if (batch->attempts.empty()) {
     Send(id, *batch);

@@ -46,6 +46,9 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
     return lane_.server.Fail(to, Code::kInvalid, wire::kNeedsUpgrade.message);
   if (state.sealed != 0 || (changes && state.level < log::kSecondaryLevel))
     return lane_.server.Fail(to, Code::kRetry, "the range is being joined or upgraded");
+  // Those of a primary that was demoted would be closed over the rows that are loaded.
+  if (changes && next.phase.kind == Kind::kLoading && !state.intents.empty())
+    return lane_.server.Fail(to, Code::kRetry, "a transaction has yet to end");
   if (changes && !log_.quorum_keeps_up())
     return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
 

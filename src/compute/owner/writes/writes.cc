@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "compute/owner/replication/absentees.h"
 #include "compute/owner/secondary/shown.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/secondary_calls.h"
@@ -258,7 +259,8 @@ bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
 }
 
 bool Writes::RefuseIfReadOnly(const Attempt& write) {
-  if (write.writes()) {
+  // The parts of one that only reads could be of two points.
+  if (write.writes() || (write.is_linked() && log_.state().secondary.follows())) {
     Fail(write, Code::kDenied, wire::kReadOnly);
   } else if (ShownPosition(log_) == kHidden) {
     lane_.replies.Fail(write.to, Code::kRetry, kWhyHidden);
@@ -434,7 +436,8 @@ void Writes::Acknowledge(Item to, std::string_view outcomes) {
 void Writes::Refuse(Item to, Refusal why) {
   CountRefusal(why);
   ++lane_.totals.refused_writes;
-  lane_.replies.Fail(to, Code::kBusy, WordsOf(why));
+  if (why != Refusal::kQuorum) return lane_.replies.Fail(to, Code::kBusy, WordsOf(why));
+  lane_.replies.Fail(to, Code::kBusy, NamingAbsentees(WordsOf(why), log_));
 }
 
 void Writes::CountResults() {

@@ -221,7 +221,7 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
   // A write that cannot read its keys does not say why, nor does a read that awaits a third copy.
   const bool met_damage = status.message.find(" is damaged: ") != std::string_view::npos ||
                           status.message == "the keys could not be read" ||
-                          status.message == "no replica of the range answers";
+                          status.message.starts_with("no replica of the range answers");
   allowed = allowed || (allows_damage_ && met_damage);
   if (allowed && world_.trace() == Trace::kNothing) return;
   const std::string text = fmt::format("{} status {} {}", history_.Describe(call),
