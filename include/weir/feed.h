@@ -46,7 +46,9 @@ struct Change {
   std::string_view value;
   std::string_view end;       // Exclusive. If it is empty, it is unbounded.
   int64_t expires_at_ms = 0;  // Since 1970. For a put, 0 means never.
-  Reserved reserved = {};
+  // When its write was sent, by the clock of the client or Redis port that sent it; 0 if unknown.
+  int64_t written_at_ms = 0;
+  uint64_t reserved = 0;
 };
 
 struct FeedPage {

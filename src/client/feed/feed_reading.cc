@@ -190,8 +190,8 @@ void FeedReading::Ask(size_t part, size_t size_max, std::optional<size_t> turn) 
   awaited_size_ += size;
   const uint64_t count =
       std::min(RoomBelow(limit_, changes_.size()), ReadFeed::kSizeMax / sizeof(Change));
-  const ReadFeed request{asked.keys, asked.place, asked.since,    head,
-                         count,      size,        UntilOf(asked), {!is_in_batch()}};
+  const ReadFeed request{asked.keys,     asked.place,      asked.since,           head, count, size,
+                         UntilOf(asked), {!is_in_batch()}, /*wants_times=*/{true}};
   const bool may_be_past = request.until && request.until->stream != asked.place.stream &&
                            !reads_.feed_order().Leads(asked.place, *request.until);
   may_be_past ? Scout(calls_.back(), request, asked.place) : Send(calls_.back(), request);
@@ -298,6 +298,7 @@ bool FeedReading::AddChanges(std::string_view entries, const wire::FeedPlace& fr
       count_before = changes_.size();
     } else {
       changes_.back().ends_transaction = false;
+      entry.change.written_at_ms = changes_.back().written_at_ms;
     }
     Change& change = entry.change;
     change.ends_transaction = !is_in_batch();

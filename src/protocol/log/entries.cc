@@ -4,7 +4,8 @@ namespace weir::log {
 
 void EntryCoder::PutAny(Buffer& out, const Entry& entry) {
   using enum Entry::Kind;
-  Encode(out, entry.kind);
+  const bool is_numbered = entry.kind == kClose && entry.write.number != 0;
+  is_numbered ? Encode(out, kNumberedClose, entry.write.number) : Encode(out, entry.kind);
   switch (entry.kind) {
     case kWrite:
       return writes_.Put(out, entry.write);
@@ -14,6 +15,7 @@ void EntryCoder::PutAny(Buffer& out, const Entry& entry) {
     case kOpen:
       return Encode(out, entry.bodies);
     case kClose:
+    case kNumberedClose:
       return Encode(out, entry.id, entry.write.mutation_count);
     case kForget:
       return Encode(out, entry.id);
@@ -30,6 +32,9 @@ bool EntryCoder::GetAny(Reader& reader, Entry& entry) {
       return writes_.Get(reader, entry.write) && reader(entry.bodies);
     case kOpen:
       return reader(entry.bodies);
+    case kNumberedClose:
+      entry.kind = kClose;
+      return reader(entry.write.number, entry.id, entry.write.mutation_count);
     case kClose:
       return reader(entry.id, entry.write.mutation_count);
     case kForget:

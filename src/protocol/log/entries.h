@@ -14,13 +14,14 @@ struct Entry {
     kOpen,
     kClose,  // Its mutations are the transaction's, if it has taken effect.
     kForget,
+    kNumberedClose,  // How a kClose is stored that has its transaction's number.
   };
 
   // Whether a state just behind it may show a transaction in part.
   bool is_linked() const { return kind != Kind::kWrite && kind != Kind::kForget; }
 
   Kind kind = Kind::kWrite;
-  Write write;              // Of a kClose, only the count of mutations.
+  Write write;              // Of a kClose, only the count of mutations and the number.
   Fixed64 id;               // The intent that is closed, or whose delivery is forgotten.
   std::string_view bodies;  // A kOpen's encoded Intent. A kDecide's encoded Deliveries, as strings.
 };

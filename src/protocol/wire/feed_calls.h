@@ -127,7 +127,9 @@ struct ReadFeed {
   std::optional<FeedPlace> until;
   // It stops before the first trace of a transaction across groups among its keys.
   Since<14, bool, IfUnknown::kOmit> stops_at_link;
-  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, stops_at_link)
+  Since<14, bool, IfUnknown::kOmit> wants_times;
+  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, stops_at_link,
+              wants_times)
 
   // Checks the marks that are given for the place `from`, and returns the one to go on with, or 0
   // if there is none. Nothing if one does not fit.
@@ -139,7 +141,7 @@ struct ReadFeed {
 };
 
 struct FeedEntry {
-  Change change;  // Without `ends_transaction`.
+  Change change;  // Without `ends_transaction`. Only a first one has `written_at_ms`, if wanted.
   // Only for a transaction's first change: its place, with the position counted from the call's.
   bool is_first = false;
   uint64_t offset = 0;

@@ -206,9 +206,11 @@ void Writes::LogLinked(const Attempt& write, log::Entry entry,
   }
   entry.kind = kClose;
   shared_.bodies.Append(log_.state().intents.BytesAt(entry.id));
-  log_.AppendEntry(entry, mutations);
   log::Intent closed;
   WEIR_CHECK(Decode(shared_.bodies.view(), closed));
+  // For the change feed's times.
+  entry.write.number = mutations.empty() ? Fixed64() : closed.number;
+  log_.AppendEntry(entry, mutations);
   locks_.OnClosed(closed, log_.appended());
 }
 

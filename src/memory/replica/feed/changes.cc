@@ -59,6 +59,11 @@ class ChangeFinder {
     return count_ >= read_.count_wanted || found_.entries.size() >= read_.size_wanted;
   }
 
+  // A write's number follows its client's clock.
+  int64_t TimeOf(const log::Write& write) const {
+    return read_.wants_times.value ? static_cast<int64_t>(write.number / (1ms / 1ns)) : 0;
+  }
+
   void Add(const Change& change, bool is_first = true) {
     wire::FeedEntry entry{change, is_first, position() - read_.from.position,
                           found_.next.write_count};
@@ -86,7 +91,8 @@ class ChangeFinder {
         Add({.kind = mutation.value ? Change::Kind::kPut : Change::Kind::kErase,
              .key = mutation.key,
              .value = mutation.value.value_or(""),
-             .expires_at_ms = static_cast<int64_t>(mutation.deadline)},
+             .expires_at_ms = static_cast<int64_t>(mutation.deadline),
+             .written_at_ms = TimeOf(entry.write)},
             std::exchange(is_first, false));
       }
     }
@@ -112,7 +118,11 @@ class ChangeFinder {
     log::Clear clear;
     if (!Decode(body, clear)) return Step::kMalformed;
     const Bounds keys = clear.keys.Intersect(read_.interval);
-    if (!keys.empty()) Add({.kind = Change::Kind::kEraseRange, .key = keys.start, .end = keys.end});
+    if (keys.empty()) return Step::kGoOn;
+    Add({.kind = Change::Kind::kEraseRange,
+         .key = keys.start,
+         .end = keys.end,
+         .written_at_ms = TimeOf(clear.write)});
     return Step::kGoOn;
   }
 

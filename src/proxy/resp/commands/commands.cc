@@ -86,7 +86,8 @@ constexpr Command kCommands[] = {
     {"snapshot", Snapshot, -2, kNoKeys, kReadOnly | kNoMulti, "Open or close a lasting snapshot",
      "OPEN|CLOSE [start end] [TTL seconds] [id]"},
     {"feed", Feed, -2, kNoKeys, kReadOnly | kNoMulti, "Follow the changes to an interval of keys",
-     "OPEN|READ [start end] [AT id] [cursor] [UNTIL cursor] [LIMIT count] [BLOCK milliseconds]"},
+     "OPEN|READ [start end] [AT id] [cursor] [UNTIL cursor] [LIMIT count] [BLOCK milliseconds] "
+     "[WITHTIMES]"},
     {"type", Type, 2, kOneKey, kReadOnly, "Say string if the key is present, else none", "key"},
     {"strlen", Strlen, 2, kOneKey, kReadOnly, "Measure a value", "key"},
     {"unlink", Del, -2, kAllKeys, kWrite, "The same as DEL", "key [key ...]"},
