@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import signal
 import subprocess
 import time
@@ -11,7 +12,7 @@ from threading import Event
 import pytest
 import redis
 
-from admin import differences, everything, write
+from admin import differences, everything, starts, write
 from background import in_background
 from cluster import CRASH, LONG_LEASE, WEIR
 from conftest import managed_cluster
@@ -189,6 +190,68 @@ def test_a_half_loaded_point_with_a_damaged_file_is_undone(primary, secondary, t
     assert everything(secondary.patient()) == rows
 
 
+def test_it_loads_anew_after_a_gap_and_after_a_recovery(primary, secondary, tmp_path):
+    def is_reopened():
+        secondary.run("recover", "--accept-loss", check=False)
+        return secondary.status()["healthy"]
+
+    folder, client = tmp_path / "backup", primary.patient()
+    write(client, {b"gone": b"1", b"kept": b"1", b"changed": b"1"})
+    backup = Backup(primary, folder)
+    with backup.running():
+        following = following_of(backup, secondary)
+    with following:
+        wait_until(lambda: shown_point(secondary) >= time_after("up to", backup.log.read_text()))
+        client.delete("gone")
+        write(client, {b"changed": b"2", b"new": b"2"})
+        # The next base then begins without the changes since the last point.
+        next(folder.glob("keys-*/progress")).unlink()
+        with backup.running():
+            catch_up(secondary)
+            assert everything(secondary.patient()) == everything(client)
+            assert following.log.read_text().count("all keys anew") == 2
+
+            following.process.send_signal(signal.SIGSTOP)
+            for name in ("memory-0", "memory-1", "memory-2"):
+                secondary.kill(name)
+            for name in ("memory-1", "memory-2"):
+                shutil.rmtree(secondary.node(name)["data_dir"])
+            secondary.up(check=False, timeout="3s")
+            wait_until(is_reopened, timeout=120)
+            assert_read_only(secondary.patient())
+            assert "no whole point" in refusal(secondary.run("promote", "--as-is", check=False))
+            client.set("kept", "3")
+            following.process.send_signal(signal.SIGCONT)
+            catch_up(secondary)
+            assert everything(secondary.patient()) == everything(client)
+            assert following.log.read_text().count("all keys anew") == 3
+
+
+def test_keys_expire_with_its_points_and_emptied_ranges_are_joined(primary, secondary, tmp_path):
+    client, reader = primary.patient(), secondary.patient()
+    write(client, {b"a": b"1", b"m": b"1", b"z": b"1"})
+    secondary.run("split", "m", "--and", "y")
+    backup = Backup(primary, tmp_path / "backup")
+    with backup.running():
+        following = following_of(backup, secondary)
+        deadline = int(time.time() * 1000) + 5000
+        for key in "az":
+            client.pexpireat(key, deadline)
+    last = time_after("up to", backup.log.read_text())
+    if last * 1000 >= deadline:
+        pytest.skip("this test stalled for five seconds")
+    with following:
+        wait_until(lambda: shown_point(secondary) >= last and time.time() * 1000 > deadline + 100)
+        assert reader.mget("a", "z") == [b"1", b"1"] and reader.pexpiretime("z") == deadline
+        client.delete("m")
+        client.set("y", "stays")
+        with backup.running():
+            wait_until(lambda: b"m" not in starts(secondary.status()), timeout=120)
+            client.set("n", "later")
+            catch_up(secondary)
+            assert everything(reader) == {b"n": b"later", b"y": b"stays"}
+
+
 class Books:
     """Accounts all over the key space, between which one client moves money."""
 
@@ -218,6 +281,7 @@ def test_reads_show_whole_points_through_faults(primary, secondary, tmp_path):
     folder, stop, books = tmp_path / "backup", Event(), [Books(name) for name in range(2)]
     keys = [key for one in books for key in one.keys]
     write(primary.patient(), filler(0) | books[0].history[0] | books[1].history[0])
+    primary.run("split", "b", "--and", "d")
     seen = set()
 
     def transfer(one):

@@ -240,6 +240,8 @@ Summary Follow(const control::Access& access, const Options& options, WorkerPool
                             : fmt::format("Stopped at the point {}.", FormatTime(phase.point));
   }
   WEIR_TRY(status);
+  if (phase.number == 0)
+    return absl::DataLossError("a recovery has left the cluster without any keys; run this again");
   if (phase.read_only()) return CheckFollows(phase, *primary, folder);
   return fmt::format("The cluster has been promoted at the point {}.", FormatTime(phase.point));
 }
