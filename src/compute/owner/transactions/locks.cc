@@ -57,25 +57,28 @@ bool Locks::Key::HasRoomFor(const Demand::Key& addition) const {
          highest <= std::min(ceiling, addition.ceiling);
 }
 
+const Locks::Key* Locks::Find(std::string_view key) const {
+  const auto found = keys_.find(absl::string_view(key.data(), key.size()));
+  return found != keys_.end() ? &found->second : nullptr;
+}
+
 bool Locks::HidesKnown(std::string_view key) const {
-  const auto found = keys_.find(key);
-  return found != keys_.end() && found->second.is_hidden();
+  const Key* found = Find(key);
+  return found != nullptr && found->is_hidden();
 }
 
 bool Locks::Hides(const Bounds& keys) const {
-  for (auto it = keys_.lower_bound(keys.start); it != keys_.end() && keys.Contains(it->first);
-       ++it) {
-    if (it->second.is_hidden()) return true;
-  }
-  return false;
+  return std::any_of(keys_.begin(), keys_.end(), [&](const Named& key) {
+    return keys.Contains(key.first) && key.second.is_hidden();
+  });
 }
 
 bool Locks::Admits(Demand& demand) const {
   if (!IsFreeFor(demand)) return false;
   bool fits = true;
   for (Demand::Key& key : demand.keys) {
-    const auto found = key.mode == Mode::kAdd ? keys_.find(key.key) : keys_.end();
-    if (found == keys_.end() || found->second.HasRoomFor(key)) continue;
+    const Key* found = key.mode == Mode::kAdd ? Find(key.key) : nullptr;
+    if (found == nullptr || found->HasRoomFor(key)) continue;
     key.mode = Mode::kWrite;
     demand.yields_to = loop_.WallTime();
     fits = false;
@@ -91,14 +94,13 @@ bool Locks::IsFreeFor(const Demand& demand) const {
            (own != key.adders.end() && *own < std::pair(demand.client, demand.floor));
   };
   if (const std::optional<Bounds>& keys = demand.interval) {
-    for (auto it = keys_.lower_bound(keys->start); it != keys_.end() && keys->Contains(it->first);
-         ++it) {
-      if (stands_in_way(it->second, ModeOfInterval(demand))) return false;
-    }
+    return std::none_of(keys_.begin(), keys_.end(), [&](const Named& key) {
+      return keys->Contains(key.first) && stands_in_way(key.second, ModeOfInterval(demand));
+    });
   }
   return std::ranges::none_of(demand.keys, [&](const log::Lock& lock) {
-    const auto found = keys_.find(lock.key);
-    return (found != keys_.end() && stands_in_way(found->second, lock.mode)) ||
+    const Key* found = Find(lock.key);
+    return (found != nullptr && stands_in_way(*found, lock.mode)) ||
            (demand.kind == Demand::Kind::kPrepare &&
             OldestAgainst(lock, &Key::barriers) < std::max(demand.rank, demand.waits_for));
   });
@@ -107,8 +109,8 @@ bool Locks::IsFreeFor(const Demand& demand) const {
 Rank Locks::OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const {
   if (waiters_.empty()) return kNoRank;
   Rank oldest = kNoRank;
-  if (const auto found = keys_.find(lock.key); found != keys_.end()) {
-    const Ranks& waiters = found->second.*ranks;
+  if (const Key* found = Find(lock.key)) {
+    const Ranks& waiters = found->*ranks;
     for (const Mode mode : {Mode::kRead, Mode::kAdd, Mode::kWrite}) {
       const auto first = waiters.lower_bound({mode, 0});
       if (first != waiters.end() && first->first == mode && Conflict(mode, lock.mode))
@@ -129,7 +131,7 @@ std::optional<Rank> Locks::OldestBehind(const log::Intent& intent) const {
   for (const log::Lock& lock : intent.locks) {
     oldest = std::min(oldest, OldestAgainst(lock, &Key::waiters));
     // An addition may wait for an earlier one of its client.
-    is_awaited = is_awaited || !keys_.find(lock.key)->second.waiters.empty();
+    is_awaited = is_awaited || !Find(lock.key)->waiters.empty();
   }
   return is_awaited || oldest != kNoRank ? std::optional(oldest) : std::nullopt;
 }
@@ -142,13 +144,12 @@ std::optional<Duration> Locks::LongestWait() const {
   return longest;
 }
 
-Locks::Keys::iterator Locks::FindOrAdd(std::string_view key) {
-  const auto next = keys_.lower_bound(key);
-  return next != keys_.end() && next->first == key ? next : keys_.emplace_hint(next, key, Key{});
+Locks::Named& Locks::FindOrAdd(std::string_view key) {
+  return *keys_.try_emplace(absl::string_view(key.data(), key.size())).first;
 }
 
-void Locks::RemoveIfUnused(Keys::iterator key) {
-  if (!key->second.is_used()) keys_.erase(key);
+void Locks::RemoveIfUnused(const Named& key) {
+  if (!key.second.is_used()) keys_.erase(keys_.find(key.first));
 }
 
 Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
@@ -158,7 +159,7 @@ Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
   waiter->since = loop_.now();
   waiter->wake = std::move(wake);
   for (Demand::Key& wanted : waiter->demand.keys) {
-    auto& [name, key] = *FindOrAdd(wanted.key);
+    auto& [name, key] = FindOrAdd(wanted.key);
     wanted.key = name;
     key.waiters.emplace(wanted.mode, demand.rank);
     key.barriers.emplace(wanted.mode, waiter->barrier);
@@ -175,9 +176,9 @@ void Locks::Detach(Ticket ticket) { ticket->self = std::move(ticket); }
 
 void Locks::Remove(Waiter& waiter) {
   for (const Demand::Key& wanted : waiter.demand.keys) {
-    const auto key = keys_.find(wanted.key);
-    Ranks& waiters = key->second.waiters;
-    Ranks& barriers = key->second.barriers;
+    Named& key = FindOrAdd(wanted.key);
+    Ranks& waiters = key.second.waiters;
+    Ranks& barriers = key.second.barriers;
     waiters.erase(waiters.find({wanted.mode, waiter.demand.rank}));
     barriers.erase(barriers.find({wanted.mode, waiter.barrier}));
     RemoveIfUnused(key);
@@ -189,7 +190,7 @@ void Locks::Remove(Waiter& waiter) {
 
 void Locks::OnOpened(const log::Intent& intent) {
   for (const log::Lock& lock : intent.locks) {
-    Key& key = FindOrAdd(lock.key)->second;
+    Key& key = FindOrAdd(lock.key).second;
     WEIR_CHECK(!key.IsHeldAgainst(lock.mode));
     if (lock.mode == Mode::kRead) {
       ++key.reader_count;
@@ -206,9 +207,9 @@ void Locks::OnOpened(const log::Intent& intent) {
 
 void Locks::OnClosed(const log::Intent& intent, Position mark) {
   for (const log::Lock& lock : intent.locks) {
-    const auto found = keys_.find(lock.key);
-    WEIR_CHECK(found != keys_.end());
-    Key& key = found->second;
+    Named& found = FindOrAdd(lock.key);
+    Key& key = found.second;
+    WEIR_CHECK(key.IsHeldAgainst(Mode::kWrite));
     if (lock.mode == Mode::kRead) {
       WEIR_CHECK(key.reader_count-- > 0);
       RemoveIfUnused(found);
@@ -222,15 +223,15 @@ void Locks::OnClosed(const log::Intent& intent, Position mark) {
       if (key.adders.empty()) std::tie(key.floor, key.ceiling) = std::pair(INT64_MIN, INT64_MAX);
     }
     ++key.closing_count;
-    closing_.Push({mark, found});
+    closing_.Push({mark, &found});
   }
   ReviewSoon();
 }
 
 void Locks::Uncover(Position commit) {
   while (!closing_.empty() && closing_.front().first <= commit) {
-    const Keys::iterator key = closing_.Pop().second;
-    --key->second.closing_count;
+    Named& key = *closing_.Pop().second;
+    --key.second.closing_count;
     RemoveIfUnused(key);
     ReviewSoon();
   }

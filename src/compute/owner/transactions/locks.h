@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 #include <absl/numeric/int128.h>
 
 #include <map>
@@ -41,7 +42,7 @@ class Locks {
 
   // If so, it has nothing to say to any request but a Prepare.
   bool empty() const { return keys_.empty(); }
-  bool Knows(std::string_view key) const { return keys_.contains(key); }
+  bool Knows(std::string_view key) const { return Find(key) != nullptr; }
   // Whether a transaction may have taken effect that the keys do not show at the commit point.
   bool Hides(std::string_view key) const { return !empty() && HidesKnown(key); }
   bool Hides(const Bounds& keys) const;
@@ -95,12 +96,15 @@ class Locks {
     Ranks waiters;
     Ranks barriers;  // Of the same. Younger Prepares wait behind them.
   };
-  using Keys = std::map<std::string, Key, KeyLess>;
+  // An interval is searched for through all of them. They are few, and lookups are far more.
+  using Keys = absl::node_hash_map<std::string, Key>;
+  using Named = Keys::value_type;
   using Place = std::pair<Rank, uint64_t>;
 
   bool HidesKnown(std::string_view key) const;
-  Keys::iterator FindOrAdd(std::string_view key);
-  void RemoveIfUnused(Keys::iterator key);
+  const Key* Find(std::string_view key) const;
+  Named& FindOrAdd(std::string_view key);
+  void RemoveIfUnused(const Named& key);
   bool IsFreeFor(const Demand& demand) const;
   Rank OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const;
   void Uncover(Position commit);
@@ -114,7 +118,7 @@ class Locks {
   io::Loop& loop_;
   Task on_wait_;
   Keys keys_;
-  Fifo<std::pair<Position, Keys::iterator>> closing_;
+  Fifo<std::pair<Position, Named*>> closing_;
   std::map<Place, Waiter*> waiters_;
   std::map<Place, Waiter*> interval_waiters_;  // Some of those.
   uint64_t waiter_count_ = 0;                  // Ever.
