@@ -1,6 +1,6 @@
 # Transactions across groups
 
-**Only the first steps are built:** floors, bounds and `WHY` within one group, and the checker. A transaction across groups still gets `CROSSSLOT`.
+**Two-phase commit, in which the other groups only lock and read. One group, the home, evaluates all steps and decides. Counters are shared by escrow.** [Architecture](../docs/architecture.md#transactions) has the protocol.
 
 ## The problem
 
@@ -19,8 +19,46 @@ They were weighed on paper.
 | Participants agree on a timestamp | Guards need votes, so one stalled transaction would hold all behind it on a hot key. |
 | **Two-phase commit in which the last group decides and takes no lock, with escrow for counters (chosen)** | It costs two commits in a row. The hottest account goes last, and is never locked. |
 
-The last group is the **home**, and its owner coordinates. The others log **intents**, which are durable locks. The home then logs one write, the **decision**, and the transaction takes effect when that commits.
-`model/transactions.pml` checks that core. It leaves out splits, joins, recovery, expiry, the feed, queues of waiters, deposed owners that still answer, and whether a snapshot ever finds a moment without intents.
+## What changed from the design on paper
+
+The first design had each part evaluate its own steps, and log the puts in its intent. It was not built. Reading the write path showed a smaller one.
+
+| On paper | Built | Why |
+| --- | --- | --- |
+| Each part evaluates, and the home merges the outcomes. | A part returns values. The home runs the one `Evaluate()` over all steps. | The order of failed guards, the limits and a condition that skips steps in another group then need no code. The price is that values travel to the home and back, and lie in its log. |
+| A transaction has attempts, and a part names each intent. | The home names each intent, and never sends a name twice. | There are no attempts. A late second Prepare is an intent that nobody owns. |
+| A question to the home is answered with commit or abort. | It has no answer. The home sends a Finish if one is due. | An intent closes in one way only. |
+| An older waiter aborts the whole attempt. | The home gives up that one lock, and takes it again. | The other votes stay good, since nothing was evaluated yet. |
+| A close never queues, has its room reserved, and finds its counter's value in the intent. | A close is an ordinary write with steps. Whoever waits for a lock leaves the group's queue. | It reads, is admitted and updates watches like any other. |
+| A range's time stops below the deadline of a locked key. | Such a key is locked for writing. The home judges it by its own time, and erases it if that has passed. | A stop would hold up all later deadlines, and the close behind them. |
+| Two tables with caps of their own. | They count as part of the retry table. | One limit protects the fence's reply. |
+| The last group written is the home. | The first step's is. The client puts a step in front that does nothing. | Routing and batches stay as they were. |
+
+`DELRANGE … ATOMIC` was left out, so no intent has an interval, and a split only sorts them by key.
+
+## Escrow
+
+A counter's steps divide its values into intervals in which they end alike. The part returns the present value, and locks the interval around it. The home evaluates with that value, and delivers the additions, not the sum.
+So a guard that fails is escrow too: it holds a ceiling, and all payments from an empty account share it. A test compares the bounds with `Evaluate()` on every value near them, also at the ends of 64 bits.
+
+An addition that might pass or fail by how the open ones end waits for the exact value. At first it kept all younger transactions behind it, so a busy account at its floor would serve only a few for each two commits.
+Now those that had begun before its wait may pass. One run of `transfers-to-one` had a p99 of 1,065 ms, and I took it for that case. It was more likely the wait without a question below, so **what this gains was not measured.**
+
+That change brought a livelock, which the simulator found in 5 of 3,000 seeds. Two accounts at their floors paid each other. Each waiter counted as young, so neither made the other give way, both ran out of patience together, and both began again.
+A waiter now yields only in the order of grants, and asks with its true rank. Patience also grows by a random factor.
+
+## What the design had missed
+
+- **A replica answers a lookup from its newest state.** One that is delayed past a whole commit could show an addition without an earlier one whose intent was still open. The owner now has such a lookup sent again, if the range has opened an intent since it began. It costs other ranges one comparison.
+- **A purge must clean the home too.** The feed's log of the home holds the parts' values, so each of its files now spans the groups of its deliveries. A purge also waits for the intents and deliveries that it finds.
+- **A due time cannot be sent to a part,** which has another clock and does not know how long the call took. So the part says for how long its keys had been unused, and the home judges. That needs a fresh reading of the witnesses after the votes, which replaces the one at the write's arrival.
+- **A client's order needs a wait among additions.** After `UNKNOWN`, a later addition must not pass the earlier one's intent. That wait asked nobody, so after a fail-over it lasted until the next sweep: one run under load refused 62 writes after 2 s.
+- **A home whose clock is behind would pass every waiter.** So a Prepare counts as half a second old at most when locks are granted.
+  At first that age was worked out at each look, from a wall clock that runs on during a turn. Two old Prepares then each seemed younger than the other, and woke each other until the lane was ended as hung. The recorded check found it; the simulator's clocks stand still within a turn. The age is now fixed, and no wait ends in the turn in which it began.
+
+## Speed
+
+The figures are in [Performance](../docs/performance.md).
 
 ## A floor is two steps
 

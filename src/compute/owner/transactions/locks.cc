@@ -259,8 +259,13 @@ void Locks::WakeIf(bool is_free, Test test) {
   }
 }
 
+// No wait ends in the turn in which it began, so no order of wakes can keep a turn from ending.
 void Locks::Review() {
-  WakeIf(/*is_free=*/true, [this](const Waiter& waiter) { return IsFreeFor(waiter.demand); });
+  WakeIf(/*is_free=*/true, [this](const Waiter& waiter) {
+    if (!IsFreeFor(waiter.demand)) return false;
+    if (waiter.since == loop_.now()) review_timer_.Within(1us);
+    return waiter.since != loop_.now();
+  });
 }
 
 void Locks::Expire() {

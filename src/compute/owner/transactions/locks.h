@@ -123,6 +123,7 @@ class Locks {
   std::map<Place, Waiter*> interval_waiters_;  // Some of those.
   uint64_t waiter_count_ = 0;                  // Ever.
   io::Deferred review_{loop_, [this] { Review(); }};
+  io::Timer review_timer_{loop_, [this] { ReviewSoon(); }};
   io::Timer expiry_timer_{loop_, [this] { Expire(); }};
 };
 

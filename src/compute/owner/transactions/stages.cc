@@ -91,7 +91,7 @@ Writes::Kept Writes::TakeAside(Group& batch) {
   return copy;
 }
 
-Demand Writes::DemandOf(const Attempt& write, const Values& values) const {
+Demand Writes::DemandOf(Attempt& write, const Values& values) const {
   Demand demand{.kind = Demand::Kind::kWrite, .client = write.client, .floor = write.floor()};
   const Operation& first = write.steps.front();
   if (first.kind == Operation::Kind::kEraseRange) {
@@ -102,8 +102,12 @@ Demand Writes::DemandOf(const Attempt& write, const Values& values) const {
   } else {
     ListKeys(write.steps, values, MaySkip(write), demand);
   }
-  const Duration age = lane_.loop.now() - lane_.replies.ArrivalOf(write.to);
-  demand.rank = write.across ? write.across->rank() : lane_.loop.WallTime() - age.count();
+  // Two whose order changed with each look would wake each other for ever.
+  if (write.arrival == 0) {
+    const Duration age = lane_.loop.now() - lane_.replies.ArrivalOf(write.to);
+    write.arrival = lane_.loop.WallTime() - age.count();
+  }
+  demand.rank = write.across ? write.across->rank() : write.arrival;
   if (write.role == Role::kPrepare) {
     demand.kind = Demand::Kind::kPrepare;
     demand.waits_for = std::exchange(demand.rank, write.call().rank) - kSeniorityMax.count();
@@ -112,7 +116,7 @@ Demand Writes::DemandOf(const Attempt& write, const Values& values) const {
 }
 
 std::optional<Writes::Stage> Writes::HeedTransactions(Group& batch) {
-  const Attempt& write = batch.undecided();
+  Attempt& write = batch.undecided();
   if (write.role == Role::kFinish) return Close(batch);
   if (write.across && write.across->failure() != Code::kOk) {
     Fail(write, write.across->failure(), write.across->detail());

@@ -116,6 +116,7 @@ struct Attempt : AttemptFields {
   std::shared_ptr<LongWrite> long_write;
   std::shared_ptr<Coordinator::Transaction> across;
   KeyUses::Place place;
+  Rank arrival = 0;  // Worked out once, when it first asks for its keys.
   uint64_t tag = 0;  // If the Siding knows it.
 };
 

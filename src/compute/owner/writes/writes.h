@@ -184,7 +184,7 @@ class Writes final : Siding::Host {
   bool AwaitsVotes(const Attempt& write) const override;
   // Of the first undecided write. Null if it has been refused instead.
   Kept TakeAside(Group& batch);
-  Demand DemandOf(const Attempt& write, const Values& values) const;
+  Demand DemandOf(Attempt& write, const Values& values) const;
   // Nothing if the write may go on to be evaluated.
   std::optional<Stage> HeedTransactions(Group& batch);
   Stage Open(Group& batch, const Demand& demand);
