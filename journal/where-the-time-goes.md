@@ -168,13 +168,37 @@ probably goes into packets and wake-ups at this shape.
 
 ## Which waits make the tail
 
-The questions: how long does a machine stay slow, and so could a planner avoid it? And what do the third copy, the length of a period and a lane's sleeping each add to the tail? One machine has neither a tunnel nor a host that stalls it.
+Each of these questions had a cluster of its own, since one machine has neither a tunnel nor a host that stalls it.
 
-The next questions: does relieving a slow machine within a second gain what a replay of that trace says? With fewer witnesses, are earlier notes or shorter periods now worth their packets? And is one lane better than two?
+1. How long does a machine stay slow, and so could a planner avoid it? What do the third copy, the length of a period and a lane's sleeping each add to the tail?
+2. Does relieving a slow machine within a second gain what a replay of that trace says? With fewer witnesses, are earlier notes or shorter periods worth their packets? Is one lane better than two?
+3. Does the planner come to rest once it stops refining the balance, and which slow machines does it still leave loaded?
+4. Does a weight for each node do better than emptying a few?
+5. The same again, as the fourth run hardly used the weights. And what do the proxies gain from fuller batches?
 
-Then: does the planner come to rest on restless hosts once it stops refining the balance, and which slow machines does it still leave loaded?
+These runs were timed for 80 to 130 s, after a warm-up of 15. They had a throw-away patch that logged commit times and switched settings every half second, so **none is a figure of the defaults.** No answer was wrong. [Slow spells](slow-spells.md) has what they taught.
 
-And: does a weight for each node do better than emptying a few, where half of the machines are slow? What do the proxies gain from their fuller frames?
+| Cluster | Build | Loaded after, s | Write: median; slowest 1%, ms | Missed | Refused | The model: median, ms; missed | CPU: compute; memory, µs | Cores taken from the compute machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5e72831f | 24 | 18; 91 | 4.4% | 0.05% | 13, 14; 9.8%, 6.5% | 8.6; 13.9 | 0.6 / 1.7 / 2.1 |
+| 2 | c76abd81 and the next | 22 | 20; 114 | 5.0% | 0.06% | 17, 14; 17.5%, 5.6% | 7.4; 14.1 | 0.6 / 1.3 / 1.6 |
+| 2 | The same with `--lanes 1` | 22 | 22; 187 | 10.8% | 0.07% | 14, 16; 5.6%, 11.7% | 5.3; 13.0 | 0.9 / 2.3 / 3.4 |
+| 3 | edfdb310 | 28 | 19; 147 | 5.5% | 0.16% | 14, 14; 11.1%, 10.0% | 8.0; 13.5 | 0.6 / 1.8 / 2.6 |
+| 4, older processors | 9b4e83cf | 35 | 38; 772 | 35% | 0.15% | 37, 25; 41%, 30% | 9.6; 15.2 | 1.2 / 3.9 / 4.7 |
+| 5, older processors | A little later | 37 | 55; refused | **54%** | **1.3%** | 31, 25; 36%, 28% | 10.8; 16.0 | 1.7 / 4.2 / 4.3 |
+
+In the last run 0.03% of the writes ended as `UNKNOWN`, and 1.3% were not issued. Three runs through proxies gave no result, on clusters 1 and 5, because two to nine of the load machines had not loaded their keys in time.
+
+A typical write of the first run spent its 18 ms like this. The owner's figures are measured means, and the rest is what remains.
+
+| Waiting for | ms |
+| --- | --- |
+| The generator's tick | 1.5 |
+| The way to the owner and back, and the client's loop | 6 |
+| The owner's next poll | 1.1 |
+| Two copies: 0.8 for the owner's next send, 0.4 for the disk, 1.0 for its next poll, and the way | 6.8 |
+| The third copy, or a note | 1.7 |
+| The owner's next send | 0.9 |
 
 ## What stands in the way
 

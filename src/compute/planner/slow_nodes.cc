@@ -25,6 +25,9 @@ constexpr double kShunnedWeight = 0.15;
 constexpr double kLoadFactorMax = 1.6;
 constexpr double kBusyShareMax = 0.6;
 constexpr double kRoomyBusyShare = 0.5;
+// The weights are raised to that in such steps.
+constexpr double kStep = 1.02;
+constexpr double kWeightMin = 0.01;
 // With fewer nodes, those that took one's load would stall in their turn.
 constexpr size_t kNodeCountMin = 10;
 
@@ -94,14 +97,16 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
     if (excess <= 0 || !has_headroom) {
       node.weight =
           std::min(node.weight + seconds / (has_headroom ? kRiseSeconds : kBusySeconds), 1.0);
-    } else if (node.in_use && nodes_.size() >= kNodeCountMin) {
+    } else if ((node.in_use || shunned(name)) && nodes_.size() >= kNodeCountMin) {
       node.weight *= std::exp(-excess * seconds / kFallSeconds);
     }
   }
-  const double lack = 1 - Mean(&Node::weight);
-  const double lack_max = 1 - std::clamp(busy_share / kBusyShareMax, 1 / kLoadFactorMax, 1.0);
-  if (lack <= lack_max) return;
-  for (auto& [name, node] : nodes_) node.weight = std::lerp(1, node.weight, lack_max / lack);
+  // By a factor, so that the slowest gain the least.
+  const double mean_min = std::clamp(busy_share / kBusyShareMax, 1 / kLoadFactorMax, 1.0);
+  while (!nodes_.empty() && Mean(&Node::weight) < mean_min) {
+    for (auto& [name, node] : nodes_)
+      node.weight = std::clamp(kStep * node.weight, kWeightMin, 1.0);
+  }
 }
 
 }  // namespace weir::control

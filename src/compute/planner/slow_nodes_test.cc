@@ -102,6 +102,16 @@ TEST_F(SlowNodesTest, TheRestGetABoundedLoadIfManyAreSlow) {
   }
 }
 
+TEST_F(SlowNodesTest, TheSlowestStayEmptyIfOthersAreSlowToo) {
+  for (int node = 0; node < 12; ++node) {
+    trial.distances[fmt::format("c{}", node)] = node < 2 ? 45ms : 14ms;
+  }
+  Serve(20s);
+  for (int second = 0; second < 60; ++second, Serve(1s)) {
+    ASSERT_THAT(EmptyNodes(), testing::IsSupersetOf({"c0", "c1"}));
+  }
+}
+
 TEST_F(SlowNodesTest, ALaneThatIsSlowToTakeRangesIsGivenNoSecondShare) {
   trial.Add({"c20", Role::kCompute});
   size_t take_count = 0;
