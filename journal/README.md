@@ -118,6 +118,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Guarded users](guarded-users.md)
 - [A port that misses some copies](missed-copies.md)
 - [A Redis connection's window](redis-window.md)
+- [What limits the Redis peak](redis-peak.md)
 
 ## Loops, connections and overload
 

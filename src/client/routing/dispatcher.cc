@@ -39,11 +39,28 @@ constexpr Duration kAdvanceGapMax = 1s;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
 
-Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
+struct Retries : Counter {
+  explicit Retries(std::string_view reason) noexcept
+      : Counter("weir_client_retries_total", "Attempts that failed and were to be sent again.",
+                {"reason", reason}) {}
+};
+
+Retries retries_for_route("route");
+Retries retries_for_load("busy");
+Retries retries_for_order("order");
+Retries retries_for_silence("unanswered");
+Retries retries_for_owner("put_off");
 Counter shed("weir_client_shed_total",
              "Calls refused unsent, because their owner or the way there was overloaded.");
 Counter reviewed("weir_client_reviewed_calls_total",
                  "Looks at calls that waited to be sent, or whose owner was silent.");
+
+Counter& RetriesFor(Code code) {
+  if (code == Code::kElsewhere) return retries_for_route;
+  if (code == Code::kBusy || code == Code::kOverloaded) return retries_for_load;
+  if (code == Code::kOutOfOrder || code == Code::kStaleNumber) return retries_for_order;
+  return code == Code::kUncertain || !rpc::IsReply(code) ? retries_for_silence : retries_for_owner;
+}
 
 }  // namespace
 
@@ -114,7 +131,7 @@ Duration Dispatcher::AttentiveTime() const {
 }
 
 void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view detail) {
-  retries.Add();
+  RetriesFor(code).Add();
   if (code == Code::kElsewhere) locator_.Refused(pending_call.key_, *pending_call.link_, detail);
   if (code == Code::kLost || code == Code::kUncertain) pending_call.OnUncertain();
   if (code == Code::kBusy) pending_call.link_->line().OnBusy();
