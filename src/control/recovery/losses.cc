@@ -274,23 +274,6 @@ absl::Status Failure(const Reopening& reopening, const absl::Status& cause) {
       std::string(cause.message()), reopening.cramped.empty() ? "" : ".", LackOfRoom(reopening)));
 }
 
-// The other ranges know only of those that they still wait for.
-std::string CutTransactions(const Bounds& keys, const Survey& survey) {
-  std::string lines;
-  for (const LaneAnswer& lane : survey.lanes) {
-    if (!lane.reply) continue;
-    for (const wire::OwnedRange& range : lane.reply->ranges) {
-      for (const auto& [own_key, other_key] : range.stuck_transactions.value) {
-        if (keys.Contains(other_key))
-          lines += fmt::format("\n  {} with {}", Printable(other_key), Printable(own_key));
-      }
-    }
-  }
-  return " A transaction across groups may be left in part, if its share here was among the lost "
-         "writes." +
-         (lines.empty() ? "" : " So may these, which were under way:" + lines);
-}
-
 // One reopening on its way. It ends as Cancelled if a copy has changed since the plan.
 class Order {
  public:
@@ -426,6 +409,8 @@ absl::Status CarryOut(const Recovery& recovery, Console& console,
     WEIR_TRY(FinishBatch(console, batch));
     rest = rest.subspan(batch.size());
   }
+  recovery.tell(
+      "A transaction across groups is left in part if its share in those keys was a lost write.");
   return absl::OkStatus();
 }
 
