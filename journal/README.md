@@ -157,6 +157,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Bursts of prefetches, and the rest of a memory node's CPU](bursts-of-prefetches.md)
 - [Copies that avoid `rep movsb`](string-instructions.md)
 - [What flushes and sweeps cost in a steady state](flushes-and-sweeps-in-steady-state.md)
+- [What bounds the peak on one machine](peak-on-one-machine.md)
 
 ## Running a cluster
 

@@ -34,16 +34,16 @@ The mergers' share fell from 475 to 314. In the pair they fell from 323 to 243 n
 
 | Change | Why | Measured by itself |
 | --- | --- | --- |
-| A flush checks one tombstone in eight against older runs, while all that it checks are needed | Those filters had a share of 120, and nearly every answer was yes. A needless tombstone is harmless, and merges still check all. | See below |
+| A flush checks one tombstone in eight against older runs, while all that it checks are needed | Those filters had a share of 120, and nearly every answer was yes. A needless tombstone is harmless, and merges still check all. | On 32 cores, the filters' own share fell from 62 to 16 |
 | A slot's search fetches the next line too, and compares with SSE2 | Half of the search's time was one load, though its line had been fetched | Inserts in `store_benchmark`: 87 and 114 ns before, 81 and 89 after |
-| The retry table notes where each piece starts | Finding a write's predecessor touched the end of every piece on the way, and had a share of 82 on lanes | See below |
-| A lane reads the cluster's level without a lock | All lanes of a node took one mutex for each write: a share of 44 with three lanes on 32 cores | See below |
+| The retry table notes where each piece starts | Finding a write's predecessor touched the end of every piece on the way, and had a share of 82 on lanes | On 32 cores: 55 to 46 on lanes; 86 to 66 for adding and trimming on replicas |
+| A lane reads the cluster's level without a lock | All lanes of a node took one mutex for each write: a share of 44 with three lanes on 32 cores | It left the profile |
 | An early flush starts only if those under way will not relieve the pool enough | All four of each node used to start together, on all three nodes at once | Not measured by itself |
 
 ## Small stores flushed every second
 
 On 20 + 40 machines with 20 million keys, a node held ten seconds of its writes. Its journal may take a tenth of its data, so it flushed 17 times and merged 8 times a second, with a checkpoint for each. That was a fifth of its CPU, and 1.9 disk bytes a byte.
-A busy node already gave up the bound on its space if it held under 5 s of writes. That is now 32 s.
+A busy node already gave up the bound on its space if it held under 5 s of writes. "Flush a small, busy store less often" made that 32 s.
 
 | A pair at a node's load there: 135,000 writes/s, 1.5 million keys, 12 ranges | 5 s | 32 s |
 | --- | --- | --- |
@@ -51,7 +51,16 @@ A busy node already gave up the bound on its space if it held under 5 s of write
 | Disk bytes a byte and copy | 1.83 | 1.68 |
 | Flushers, mergers and the journal's files, ns a SET, with files in memory | 2,760 | 2,420 |
 
-**This trades space for writes.** Such a node may take three to four times its data, where it took 1.6. It also does nothing for the full ledger, whose nodes hold most of an hour of writes and flush when the pool is short. It makes a scaled-down run flush more as they would.
+**That lost on a disk.** On an idle 32-core machine, three nodes shared one virtual disk at 500,000 writes/s on three million keys, for 22 s, one run each:
+
+| Journal of each node | Worst write, ms | Writes missed | Disk bytes a byte and copy |
+| --- | --- | --- | --- |
+| By that rule, about 3 GB | 576 | 892,475 | 1.75 |
+| 256 MiB | 18 | None | 1.66 |
+
+A short ring is overwritten while it is still in the [device's cache](sharing-the-disk.md#the-devices-write-cache), which I had known and overlooked. The long one did not even write less.
+So the rule is 5 s again, and any node that takes 48 MiB/s has at least 256 MiB of journal. At a node's load on 20 + 40 machines that is five seconds of writes, which should mean a fifth of the flushes; that was not run.
+It costs such a node at most 256 MiB more disk. It does nothing for the full ledger, whose nodes hold most of an hour of writes and flush when the pool is short.
 
 ## Not built
 

@@ -19,13 +19,16 @@ constexpr double kJournalLagMin = 128 * kKiB;
 // Its oldest and newest files are partly unused, and one is spare.
 constexpr double kJournalSlack = 1.25;
 
-// Where that time's writes are this much of the live bytes, keeping the disk near them would take
-// many small flushes, and free little. If they also keep the disk busy, the node rather saves
-// writes: fully from twice as much on.
-constexpr double kSmallStoreShare = 1.0 / 32;
+// Where that time's writes are this much of the live bytes, no effort could keep the disk near
+// them. If they also keep the disk busy, the node rather saves writes: fully from twice as much on.
+constexpr double kHopelessShare = 0.2;
 constexpr double kBusyBytes = 32 * kMiB;
 constexpr double kRelaxedJournalFactor = 16;
 constexpr double kRelaxedGarbageShare = 1;
+// Any busy node has this much journal, fully from half as many writes again. It spares a small
+// store most of its flushes, and is short enough to be overwritten while a device's cache still
+// holds it.
+constexpr double kBusyJournalBytes = 256 * kMiB;
 
 constexpr Seconds kRateWindow = 250ms;
 constexpr Seconds kRateHalfLife = 4s;
@@ -59,9 +62,11 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
                                    kJournalBytesPerTree * static_cast<double>(usage.tree_count)});
   const double recent = RecentWrites(usage.journal_end, now) * usage.journal_expansion;
   const double relaxed =
-      std::clamp(recent / std::max(live * kSmallStoreShare, kBusyBytes) - 1, 0.0, 1.0);
-  const double journal = std::min(
-      std::max(at_rest, recent * std::lerp(1, kRelaxedJournalFactor, relaxed)), journal_max);
+      std::clamp(recent / std::max(live * kHopelessShare, kBusyBytes) - 1, 0.0, 1.0);
+  const double busy = std::clamp(2 * (recent / kBusyBytes - 1), 0.0, 1.0);
+  const double journal = std::min(std::max({at_rest, busy * kBusyJournalBytes,
+                                            recent * std::lerp(1, kRelaxedJournalFactor, relaxed)}),
+                                  journal_max);
   const double garbage = live * std::lerp(kGarbageShare, kRelaxedGarbageShare, relaxed);
   const double lag =
       std::max(journal / usage.journal_expansion, std::min(journal_size, kJournalLagMin));

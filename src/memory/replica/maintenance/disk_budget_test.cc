@@ -40,16 +40,16 @@ TEST(DiskBudget, TheDeviceIsALimitToo) {
 
 TEST(DiskBudget, TheJournalFollowsTheDataAndTheRateOfWrites) {
   DiskBudget budget({.journal_size = kGiB});
-  DiskBudget::Usage usage = Holding(256 * kMiB, 0);
+  DiskBudget::Usage usage = Holding(kGiB, 0);
   const uint64_t at_rest = budget.Assess(usage, {}).journal_bytes;
-  EXPECT_LE(at_rest, 256 * kMiB / 10);
-  usage.journal_end += 30 * kMiB;
-  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 30 * kMiB);
-  EXPECT_EQ(budget.verdict().garbage_bytes_max, 256 * kMiB / 4);
+  EXPECT_LE(at_rest, kGiB / 10);
+  usage.journal_end += 150 * kMiB;
+  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 256 * kMiB);
+  EXPECT_EQ(budget.verdict().garbage_bytes_max, kGiB / 4);
   EXPECT_TRUE(budget.verdict().drifting);
-  usage.journal_end += 100 * kMiB;
+  usage.journal_end += 500 * kMiB;
   EXPECT_EQ(budget.Assess(usage, Instant(2s)).journal_bytes, kGiB);
-  EXPECT_EQ(budget.verdict().garbage_bytes_max, 256 * kMiB);
+  EXPECT_EQ(budget.verdict().garbage_bytes_max, kGiB);
 
   usage.journal_expansion = 8;
   EXPECT_EQ(budget.Assess(usage, Instant(100s)).journal_bytes, at_rest);
@@ -57,13 +57,12 @@ TEST(DiskBudget, TheJournalFollowsTheDataAndTheRateOfWrites) {
   EXPECT_FALSE(budget.verdict().drifting);
 }
 
-TEST(DiskBudget, ABusyNodeKeepsToItsSharesOnceItHoldsHalfAMinuteOfWrites) {
-  DiskBudget budget({.journal_size = 4 * kGiB});
-  DiskBudget::Usage usage = Holding(10 * kGiB, 0);
+TEST(DiskBudget, AJournalThatIsNotBusyHoldsASecondOfWrites) {
+  DiskBudget budget({.journal_size = kGiB});
+  DiskBudget::Usage usage = Holding(200 * kMiB, 0);
   budget.Assess(usage, {});
-  usage.journal_end += 300 * kMiB;
-  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, kGiB);
-  EXPECT_EQ(budget.verdict().garbage_bytes_max, 10 * kGiB / 4);
+  usage.journal_end += 30 * kMiB;
+  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 30 * kMiB);
 }
 
 }  // namespace
