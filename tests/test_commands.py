@@ -186,7 +186,7 @@ def test_exec_applies_nothing_unless_all_its_conditions_hold(play):
             assert mine.transact(conditions=conditions) == NULL
         for conditions in ["NX", "IFEQ @k", "EX @k", "XX @k @k"]:
             assert mine.transact("INCR @n", conditions=conditions).startswith(DISCARDED)
-        assert mine.transact("INCR @n", conditions="NX elsewhere").startswith("-CROSSSLOT")
+        assert mine.transact("INCR @n", conditions="XX elsewhere") == NULL
         every = "xx @k NX @n IFEQ @k v IFNE @k w IFNE @no v"
         assert mine.transact(conditions=every) == []
         assert mine.transact("GET @k", "PING", conditions=every) == ["v", "+PONG"]
@@ -220,8 +220,7 @@ def test_a_pipelined_watch_takes_its_place_among_the_commands(play):
         for count, end in enumerate([["UNWATCH"], ["MULTI", "DISCARD"], ["RESET"],
                                      ["MULTI", "NONSENSE", "EXEC"]], 2):
             assert mine("WATCH @k", "SET @k 4", *end, *guarded)[-1] == [f":{count}"]
-        assert mine("WATCH elsewhere", *guarded)[-1].startswith("-CROSSSLOT")
-        replies = mine("WATCH @k elsewhere", *guarded)
+        replies = mine(f"WATCH {' '.join(map(str, range(257)))}", *guarded)
         assert replies[0].startswith("-CROSSSLOT") and replies[-1].startswith("-EXECABORT")
         _, refusal, end = mine("MULTI", "WATCH @k", "EXEC")
         assert refusal == "-ERR WATCH inside MULTI is not allowed" and end.startswith("-EXECABORT")

@@ -309,7 +309,6 @@ def record_transfers(folder, seed, ack):
     record(folder, seed, ack, Transfers, Network())
 
 
-@pytest.mark.skipif("WEIR_SEVERAL_GROUPS" not in os.environ, reason="not yet switched on")
 @ack_modes("disk")
 def test_transfers(tmp_path, seed, ack):
     in_own_process(record_transfers, tmp_path, seed, ack)

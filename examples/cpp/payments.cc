@@ -72,7 +72,8 @@ void PrintBalances(weir::Client& client, const std::string& rider, const std::st
   const std::string_view keys[] = {rider_cash, driver_cash};
   client.MultiGet(keys, [](weir::Status status, std::span<const weir::Value> values) {
     if (!status.ok()) throw std::runtime_error(std::string(status.message));
-    std::cout << "rider " << values[0].value_or("0") << " driver " << values[1].value_or("0") << '\n';
+    std::cout << "rider " << values[0].value_or("0") << " driver " << values[1].value_or("0")
+              << '\n';
   });
   client.Drain();
 }

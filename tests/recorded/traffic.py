@@ -1,7 +1,6 @@
 """Recorded clients on every compute node, each in a thread of its own."""
 
 import contextlib
-import os
 import time
 from concurrent.futures import Future
 from dataclasses import dataclass, replace
@@ -40,7 +39,7 @@ class Shape:
     value_size_max: int = 3000
     mget_count: int = 10  # In one pipeline.
     pinned: Sequence[tuple[str, str]] = (Groups.INTERVAL, Chain.INTERVAL)  # By lasting snapshots.
-    links_groups: bool = "WEIR_SEVERAL_GROUPS" in os.environ
+    links_groups: bool = True
     has_bank: bool = False
 
 

@@ -7,12 +7,10 @@ using testing::ElementsAre;
 
 struct TurnsTest : testing::Test, TestCluster {
   TurnsTest() {
-    wire::allows_several_groups = true;
     Split("m", "b");
     EXPECT_EQ(Await(Get("a")), kOk);
     EXPECT_EQ(Await(Get("z")), kOk);
   }
-  ~TurnsTest() override { wire::allows_several_groups = false; }
 
   Answer& PutAll(const std::vector<std::string>& keys, std::string_view value) {
     std::vector<Operation> steps;

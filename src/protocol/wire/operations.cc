@@ -93,8 +93,6 @@ size_t SizeOf(const Operation& step) {
 
 Status ValidateAcrossGroups(std::span<const Operation> steps, size_t size, uint32_t level) {
   const auto refusal = [](std::string_view why) { return Status{Status::Code::kCrossGroup, why}; };
-  if (!allows_several_groups)
-    return refusal("the keys must be equal up to the end of their first {...}");
   if (level < kTransactionsLevel) return kNeedsUpgrade;
   // The client adds a step that only names the home.
   const Operation& first = steps.front();

@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <span>
 #include <vector>
 
@@ -61,9 +60,6 @@ inline constexpr Status kUnknownField{
 inline constexpr Status kNeedsUpgrade{
     Status::Code::kInvalid,
     "ADDBY, IFGE, IFLE and transactions across groups need `weir upgrade finish` to be run first"};
-
-// Until transactions across groups are whole, only tests may use them.
-inline bool allows_several_groups = std::getenv("WEIR_SEVERAL_GROUPS") != nullptr;
 
 // If they do, the group of the first is the transaction's home.
 bool SpansGroups(std::span<const Operation> steps);

@@ -3,7 +3,6 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::sim {
@@ -33,7 +32,7 @@ void DrawLoad(Chance& chance, Settings& settings) {
 
 void DrawTransfers(Chance& chance, Settings& settings) {
   if (settings.level < kKnownLevel || chance.OneIn(2)) return;
-  settings.linked_group_count = wire::allows_several_groups ? chance.Between(2, 4) : 1;
+  settings.linked_group_count = chance.Between(2, 4);
   // A transaction across groups has at most 1 MiB.
   settings.value_size_max = std::min(settings.value_size_max, 32 * kKiB);
   settings.wallet_count = chance.Between(1, 3);
