@@ -11,8 +11,8 @@ import pytest
 import redis
 
 from background import in_background
-from conftest import managed_cluster
 from cluster import LONG_LEASE
+from conftest import managed_cluster
 from patience import patiently
 from test_commands import DISCARDED, NULL, Connection
 from waiting import wait_until
