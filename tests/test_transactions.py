@@ -1,6 +1,7 @@
 """Transactions across groups, on real nodes: the commands, and all that must never show half."""
 
 import itertools
+import json
 import subprocess
 from collections import Counter
 from functools import partial
@@ -15,6 +16,7 @@ from cluster import LONG_LEASE
 from conftest import managed_cluster
 from patience import patiently
 from test_commands import DISCARDED, NULL, Connection
+from test_monitoring import watching
 from waiting import wait_until
 
 NAMES = "abcdef"
@@ -228,3 +230,16 @@ def test_the_feed_shows_no_write_before_an_earlier_transaction_of_its_group(clus
             rows[key] = int(value)
             assert not ends_batch or rows[b"{a-fed}first"] >= rows.get(b"{a-fed}second", 0)
     assert ends_batch and rows == {b"{a-fed}first": 49, b"{a-fed}second": 49}
+
+
+def test_the_status_shows_failed_guards_and_waits_for_locks(cluster, transfers):
+    client = cluster.patient()
+
+    def shows(line):
+        assert client.execute_command("ADDBY", "{a-poor}", -1, "MIN", 0) is None
+        nodes = json.loads(line)["nodes"]
+        return all(any(node.get(f"{name}_per_s") for node in nodes)
+                   for name in ("failed_guards", "lock_waits"))
+
+    with watching("--dir", cluster.dir, "--json", "--watch", "100ms") as watch:
+        wait_until(lambda: shows(watch.stdout.readline()), pause=0)

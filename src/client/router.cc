@@ -20,6 +20,11 @@ Status ValidateKey(std::string_view key) {
   return key.size() > kKeySizeMax ? wire::kLongKey : Status{};
 }
 
+std::string_view LikelyHomeOf(std::span<const Operation> steps) {
+  const auto last = std::find_if(steps.rbegin(), steps.rend() - 1, wire::Writes);
+  return last->key;
+}
+
 // Further bytes cannot change how a bound compares with any valid key.
 Bounds IntervalOf(std::string_view start, std::string_view end) {
   using wire::kBoundSizeMax;
@@ -106,7 +111,7 @@ class LoopRouter final : public Router {
   void Write(std::span<const Operation> steps, Completion& to, uint64_t tag) override {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
-    const Status* refusal = validity.ok() ? RefusalOfCall(size, steps.front().key) : &validity;
+    const Status* refusal = validity.ok() ? RefusalOfCall(size, LikelyHomeOf(steps)) : &validity;
     if (refusal == nullptr) return writes_.Start(steps, {*allowance_, size}, to, tag);
     AnswerLater([&to, tag, status = *refusal] { to.OnWritten(tag, status, {}); });
   }
