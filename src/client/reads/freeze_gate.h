@@ -26,6 +26,9 @@ class FreezeGate {
   // A drain costs a round trip, so snapshots begin with one only while they keep meeting locks.
   void NoteLocks() { drains_until_ = loop_.now() + 10s; }
   bool NeedsDrain() const { return loop_.now() < drains_until_; }
+  // Of the last that ended in time.
+  Duration drain_time() const { return drain_time_; }
+  void NoteDrainTime(Duration time) { drain_time_ = time; }
 
  private:
   struct Waiter {
@@ -48,6 +51,7 @@ class FreezeGate {
   Instant ended_;
   Duration usual_length_{};
   Instant drains_until_ = Instant::min();
+  Duration drain_time_{};
   io::Timer timer_;
 };
 

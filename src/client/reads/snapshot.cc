@@ -157,7 +157,9 @@ void Snapshot::AwaitFreeze(size_t range_count) {
   reads_.freeze_gate().Enter(range_count, [this](bool admitted) {
     if (!admitted) return Fail({Status::Code::kBusy, "too many reads across ranges are waiting"});
     if (!reads_.freeze_gate().NeedsDrain()) return Freeze();
-    const Duration length = std::max(freeze_limit_, kDrainLengthMin);
+    const Duration length =
+        std::clamp(std::max(freeze_limit_, 2 * reads_.freeze_gate().drain_time()), kDrainLengthMin,
+                   wire::Hold::kLengthMax);
     drain_ = {reads_.loop().Random() | 1, static_cast<uint32_t>(length / 1ms)};
     timer_.After(length);
     Begin(Phase::kDrain);
@@ -165,6 +167,7 @@ void Snapshot::AwaitFreeze(size_t range_count) {
 }
 
 void Snapshot::Freeze() {
+  if (phase_ == Phase::kDrain) reads_.freeze_gate().NoteDrainTime(reads_.loop().now() - began_);
   timer_.After(freeze_limit_);
   Begin(Phase::kFreeze);
 }

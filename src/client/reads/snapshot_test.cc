@@ -447,7 +447,9 @@ struct LockedRanges : SnapshotTest {
         ++refusal_count;
         return call.Fail(Code::kRetry, wire::Hold::kLocked);
       }
-      if (call.freeze || call.drain == 0) return call.Serve();
+      if (call.freeze) return call.Serve();
+      if (call.drain == 0) return After(drain_time, [call] { call.Serve(); });
+      drain_count += call.key == "10" ? 1 : 0;
       EXPECT_FALSE(IsHeld("00") || IsHeld("10") || IsHeld("20"));
       After(call.node == "b" ? drain_time : 0ms, [this, call] {
         drained.emplace(call.node, call.drain);
@@ -459,6 +461,7 @@ struct LockedRanges : SnapshotTest {
   std::set<std::pair<std::string, uint64_t>> drained;
   Duration drain_time = 10ms;
   int refusal_count = 0;
+  int drain_count = 0;  // Of scans.
 };
 
 TEST_F(LockedRanges, AreDrainedBeforeAnyIsFrozenOnceAFreezeHasMetALock) {
@@ -467,6 +470,16 @@ TEST_F(LockedRanges, AreDrainedBeforeAnyIsFrozenOnceAFreezeHasMetALock) {
   ExpectScan({});
   EXPECT_EQ(Await(Open({"0", "a"})), kOk);
   EXPECT_EQ(refusal_count, 0);
+}
+
+TEST_F(LockedRanges, ThatAreSlowToDrainAreLeftToTransactionsForMostOfTheTime) {
+  drain_time = 60ms;
+  for (int i = 0; i < 20; ++i) ExpectScan({});
+  drain_count = 0;
+  const Instant start = loop.now();
+  for (int i = 0; i < 10; ++i) ExpectScan({});
+  EXPECT_EQ(drain_count, 10);
+  EXPECT_GT(loop.now() - start, 3 * drain_count * drain_time);
 }
 
 TEST_F(LockedRanges, AreNoLongerDrainedOnceTheLocksHaveLongBeenGone) {
