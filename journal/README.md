@@ -28,6 +28,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Writes beside a flood of cold lookups](cold-floods.md)
 - [Which replica answers a cold lookup](declining-cold-lookups.md)
 - [Snapshots that leave writers alone](snapshots.md)
+- [Reads and order beside transactions across groups](cuts.md)
 - [A question about a route made flushes half as large again](probes-and-floors.md)
 
 ## The store
