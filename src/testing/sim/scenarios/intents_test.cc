@@ -58,7 +58,6 @@ class Intents : public Scenario {
     EXPECT_EQ(scene_.Write({Add("a", 0), Add("x", 0)}), Code::kOk);
     scene_.Pass(100ms);
   }
-  ~Intents() override { wire::allows_several_groups = false; }
 
   // Each is of a party of its own.
   const Call& Begin(Steps steps) {
@@ -90,7 +89,6 @@ class Intents : public Scenario {
     return count;
   }
 
-  const bool is_allowed_ = wire::allows_several_groups = true;
   std::map<RangeId, std::pair<size_t, size_t>> states_;  // Its intents and its deliveries.
   std::function<void()> on_decided_;
   std::deque<Call> calls_;

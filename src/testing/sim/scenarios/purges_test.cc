@@ -194,10 +194,8 @@ TEST_F(Scenario, APurgeRemovesAValueFromTheLogOfItsTransactionsHome) {
   });
   scene.Pass(1s);
   ASSERT_TRUE(is_open);
-  wire::allows_several_groups = true;
   EXPECT_EQ(scene.Write({{Operation::Kind::kPut, "x", kSecret}, {Operation::Kind::kPut, "a", "v"}}),
             Status::Code::kOk);
-  wire::allows_several_groups = false;
   scene.Put("x", "anonymous");
   Purging purge(scene, 1, {"x", "y"}, kFirstSet);
   ASSERT_TRUE(purge.Completes());
