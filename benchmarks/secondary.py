@@ -87,7 +87,8 @@ def main() -> None:
             raise RuntimeError(f"the load failed: {result['wrong_examples']}")
         print("The primary took {rate:,.0f} writes/s: worst {worst_ms:.0f} ms, {refused} refused"
               .format(**result["writes"]))
-        print(f"The folder has {sum(f.stat().st_size for f in folder.glob('*/*/*')) / MIB:,.0f} MiB")
+        size = sum(file.stat().st_size for file in folder.glob("*/*/*"))
+        print(f"The folder has {size / MIB:,.0f} MiB")
         said = secondary.run("restore", "--resume", folder, "--until", rfc3339(point)).stderr
         print(said.splitlines()[-1])
         if "none were missing" not in said:
