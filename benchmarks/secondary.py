@@ -14,9 +14,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import MIB, WEIR, background_bench, cluster_words, local_cluster, make_parser
+from harness import MIB, background_bench, cluster_words, local_cluster, make_parser
 
-from cluster import Cluster
+from cluster import WEIR, Cluster
 from continuous import Backup, rfc3339, time_after
 from waiting import wait_until
 

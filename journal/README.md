@@ -54,6 +54,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Dump and restore](backup.md)
 - [Continuous backup](continuous-backup.md)
 - [A secondary cluster](secondary-cluster.md)
+- [Readiness, and times in the feed](readiness-and-times.md)
 - [A steady time that outlasts a restart](steady-time.md)
 - [A time to live without a round trip](presumed-lives.md)
 - [Three copies of the feed's log](feed-copies.md)

@@ -59,3 +59,35 @@ But a backup that gets SIGTERM already saves one more point and names it. So the
 A demoted cluster could have taken any backup. But a service manager may still be starting the process of the first direction, and that would replace a cluster's keys with an old state. So a cluster follows only the primary that it has been bound to, when empty or by `--to-follow`.
 
 Turning round reads both the new base and the old primary in full. It could begin from the point of the switch instead, if the new backup's first cursor were taken before the promotion. That is one more file and one more rule, and it would not serve after a disaster.
+
+## A recovery that a load passed over
+
+The first version marked a recovered range with a flag, which any phase that loads all keys anew cleared. An independent check broke that. One process of a shared load had finished its keys, a recovery then emptied their range, and a second process carried the same phase to it again.
+The flag was cleared, and the cluster was promoted without those keys.
+
+Keeping the flag through one more phase would not do, since a paused process can bring an older phase first. So the mark is now the epoch of the recovery, and a phase clears only the marks that its proposer had seen.
+
+## How far it lags
+
+`benchmarks/secondary.py` runs both clusters, the load, the backup and the restore on one 32-core machine, with files in memory. Each cluster has two compute and three memory nodes. Values have 300 bytes. Each row is one run.
+
+| Points every | Keys | Writes/s | First load | Lag: least, median, most | Promotion | The primary's worst write |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 s | 2 million, 647 MiB | 150,000 | 3.0 s | 1.2, 2.6, 4.3 s | 0.3 s | 36 ms |
+| 3 s | The same | 300,000 | 5.0 s | 2.4, 3.7, 5.3 s | 0.5 s | 59 ms |
+
+The lag is the period, plus the time to save a period's changes and load them. All three shrink with the period, so points now come every two seconds. That costs half as many freezes and files again.
+
+A run with 30 million keys on that machine's one disk had not finished its base after 270 s, and was given up.
+
+## What the tests catch
+
+| Fault put into the product | Noticed by |
+| --- | --- |
+| Rows are taken in any phase | `test_a_restore_that_was_paused_amid_a_load_writes_nothing_after_a_promotion` |
+| Reads ignore the pin | `test_reads_show_whole_points_through_faults` |
+| Ranges do not hide | The same |
+| The secondary's clocks run on | `test_keys_expire_with_its_points_and_emptied_ranges_are_joined` |
+| Range deletes are left out | `test_a_planned_switch_loses_nothing_and_is_reversed` |
+
+The simulator does not run a secondary.

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from threading import Event
 
@@ -18,6 +19,7 @@ from cluster import CRASH, LONG_LEASE, WEIR
 from conftest import managed_cluster
 from continuous import Backup, rfc3339, time_after
 from test_backup import filler, refusal, total
+from test_last_copies import split_over_six_nodes
 from waiting import wait_until
 
 HALVES = [["--end=c/filler/100"], ["--start=c/filler/100"]]
@@ -166,10 +168,13 @@ def test_a_half_loaded_point_with_a_damaged_file_is_undone(primary, secondary, t
                for index, half in enumerate(HALVES)]
 
     def record():
-        with backups[0].running(), backups[1].running():
-            backups[0].next_point()
+        with contextlib.ExitStack() as stack:
             for backup in backups:
-                backup.interrupt()
+                backup.start()
+                stack.callback(backup.kill)
+            backups[0].next_point()
+            with ThreadPoolExecutor() as pool:
+                assert list(pool.map(Backup.stop, backups)) == [0, 0]
 
     record()
     with Following(secondary, folder, *HALVES[0]):
@@ -225,6 +230,27 @@ def test_it_loads_anew_after_a_gap_and_after_a_recovery(primary, secondary, tmp_
             catch_up(secondary)
             assert everything(secondary.patient()) == everything(client)
             assert following.log.read_text().count("all keys anew") == 3
+
+
+def test_a_recovery_amid_a_shared_load_is_mended(primary, new_cluster, tmp_path):
+    secondary, rows = new_cluster, {b"a": b"precious", b"z": b"precious"}
+    write(primary.patient(), rows)
+    _, upper = split_over_six_nodes(secondary)
+    secondary.patient().delete("z")
+    with Backup(primary, tmp_path / "backup").running() as backup, \
+            following_of(backup, secondary, "--start=m") as first:
+        wait_until(lambda: "no process has loaded" in first.log.read_text())
+        for name in upper:
+            secondary.kill(name)
+        for name in upper:
+            shutil.rmtree(secondary.node(name)["data_dir"])
+            secondary.start(name)
+        wait_until(lambda: "accept-loss" in str(secondary.status()["problems"]))
+        secondary.run("recover", "--accept-loss", "--no-unlisted-nodes")
+        with following_of(backup, secondary, "--end=m"):
+            wait_until(lambda: shown_point(secondary))
+            secondary.run("promote", backup.folder)
+    assert everything(secondary.patient()) == rows
 
 
 def test_keys_expire_with_its_points_and_emptied_ranges_are_joined(primary, secondary, tmp_path):

@@ -267,7 +267,7 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   state.deadline_min = last.deadline_min;
   state.deadline_max = last.deadline_max;
   state.deadlines = last.deadlines;
-  state.secondary = last.secondary.Recovered();
+  state.secondary = last.secondary.RecoveredIn(range.joined);
   return Contents(std::move(state), std::move(tree));
 }
 

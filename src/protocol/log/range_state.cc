@@ -96,6 +96,7 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   state.range.joined = state.history.epoch();
   if (!adds_keys) {
     state.feed = {};  // It follows a recovery, which may have lost what readers have had.
+    state.secondary = state.secondary.RecoveredIn(state.history.epoch());
     return true;
   }
   state.feed.Join(join.feed, NewStream(state));

@@ -208,8 +208,7 @@ TEST_F(RangeStateTest, APhaseNeedsItsLevelAndGoesToAChildWithoutWhatIsLoaded) {
   Secondary secondary;
   constexpr std::string_view kSample = "\7\2\1p\x64\x6e\1\0\0\1\1a\1c"sv;
   ASSERT_TRUE(Decode(kSample, secondary));
-  EXPECT_EQ(secondary,
-            (Secondary{{7, Phase::Kind::kLoading, "p", 100, 110, true}, false, {{"a", "c"}}}));
+  EXPECT_EQ(secondary, (Secondary{{7, Phase::Kind::kLoading, "p", 100, 110, 1}, 0, {{"a", "c"}}}));
   EXPECT_FALSE(Append(Kind{24}, secondary));
   ASSERT_TRUE(Append(Kind::kLevel, Level{kSecondaryLevel}));
   ASSERT_TRUE(Append(Kind{24}, secondary));

@@ -9,11 +9,10 @@ bool Secondary::HasLoaded(const Bounds& keys) const {
                              [&](const Bounds& one) { return one.Intersect(keys) == keys; });
 }
 
-void Secondary::Enter(const Phase& next) {
+void Secondary::Enter(const Phase& next, Epoch epoch) {
   if (next.number <= phase.number) return;
-  const bool builds_on_last =
-      next.follows() && next.point != 0 && !(next.kind == Phase::Kind::kLoading && next.anew);
-  spoiled = builds_on_last && (spoiled || next.number != phase.number + 1);
+  if (next.follows() && next.number != phase.number + 1) spoiled = epoch;
+  if (spoiled <= next.anew) spoiled = 0;
   phase = next;
   loaded.clear();
 }

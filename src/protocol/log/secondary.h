@@ -30,7 +30,9 @@ struct Phase {
   std::string primary;  // The id of the cluster that it follows; empty if it is only demoted.
   UnixMs point = 0;     // 0 until it has loaded one.
   UnixMs target = 0;
-  bool anew = false;      // All keys are loaded, and not only the changes since `point`.
+  // If not 0, all keys are loaded, and not only the changes since `point`. That mends the ranges
+  // which were spoiled in epochs up to this one: those that its proposer knew of.
+  Epoch anew = 0;
   bool promotes = false;  // The cluster becomes writable at `target`.
   WEIR_FIELDS(number, kind, primary, point, target, anew, promotes)
 
@@ -43,8 +45,9 @@ struct Phase {
 // Kind::kPhase: replaces the one in the range's state.
 struct Secondary {
   Phase phase;
-  // It has been recovered or has missed a phase, so only loading all keys anew makes it whole.
-  bool spoiled = false;
+  // If not 0, the epoch in which it was recovered or was found to have missed a phase. A later
+  // recovery has a higher one.
+  Epoch spoiled = 0;
   // In the first range: the keys of the whole cluster that this phase has loaded. In order, and
   // none touches the next.
   std::vector<Bounds> loaded;
@@ -55,14 +58,15 @@ struct Secondary {
   bool read_only() const { return phase.read_only(); }
   bool follows() const { return phase.follows(); }
   // A join carries none of this, and needs the rows of a whole point.
-  bool allows_seal() const { return !spoiled && phase.kind <= Phase::Kind::kShown; }
+  bool allows_seal() const {
+    return !follows() || (spoiled == 0 && phase.kind == Phase::Kind::kShown);
+  }
   bool HasLoaded(const Bounds& keys) const;
 
-  // Ignores a phase that is not later.
-  void Enter(const Phase& next);
+  // Ignores a phase that is not later. `epoch` is the owner's.
+  void Enter(const Phase& next, Epoch epoch);
   void NoteLoaded(Bounds keys);
-  // For the range that a recovery makes of a copy.
-  Secondary Recovered() const { return {phase, follows()}; }
+  Secondary RecoveredIn(Epoch epoch) const { return {phase, valid() ? epoch : 0}; }
 };
 
 }  // namespace weir::log

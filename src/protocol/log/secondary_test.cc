@@ -14,28 +14,29 @@ TEST(Secondary, LoadedKeysAreJoinedWhereTheyTouchAndForgottenByTheNextPhase) {
   EXPECT_EQ(state.loaded, (std::vector<Bounds>{{"", "d"}, {"m", "p"}, {"x", ""}}));
   EXPECT_FALSE(state.HasLoaded({"c", "n"}));
   state.NoteLoaded({"d", "x"});
-  state.Enter({1, kHidden, "p"});
+  state.Enter({1, kHidden, "p"}, 1);
   EXPECT_TRUE(state.HasLoaded({}));
-  state.Enter({2, kHidden, "p", 10});
+  state.Enter({2, kHidden, "p", 10}, 1);
   EXPECT_FALSE(state.HasLoaded({"a", "b"}));
 }
 
-TEST(Secondary, ARangeThatHasMissedAPhaseOrWasRecoveredIsSpoiledUntilItLoadsAnew) {
-  const Secondary whole{{5, kShown, "p", 10}};
-  Secondary state = whole;
-  state.Enter({6, kLoading, "p", 10, 20});
-  EXPECT_FALSE(state.spoiled);
-  state.Enter({8, kShown, "p", 20});
-  EXPECT_TRUE(state.spoiled);
+TEST(Secondary, ARangeThatHasMissedAPhaseIsSpoiled) {
+  Secondary state{{5, kShown, "p", 10}};
+  state.Enter({6, kLoading, "p", 10, 20}, 3);
+  EXPECT_EQ(state.spoiled, 0);
+  state.Enter({8, kShown, "p", 20}, 3);
+  EXPECT_EQ(state.spoiled, 3);
   EXPECT_FALSE(state.allows_seal());
+}
 
-  state = whole.Recovered();
-  state.Enter({6, kLoading, "p", 10, 20});
-  EXPECT_TRUE(state.spoiled);
-  state.Enter({7, kLoading, "p", 10, 20, /*anew=*/true});
-  state.Enter({8, kHidden, "p", 20});
-  EXPECT_FALSE(state.spoiled);
-  EXPECT_FALSE((Secondary{{5, kShown}}.Recovered().spoiled));
+TEST(Secondary, OnlyALoadThatWasProposedAfterARecoveryMendsIt) {
+  for (Secondary state : {Secondary{{5, kShown, "p", 10}}.RecoveredIn(40), Secondary{}}) {
+    state.Enter({6, kLoading, "p", 10, 20, /*anew=*/30}, 40);
+    EXPECT_EQ(state.spoiled, 40);
+    state.Enter({7, kLoading, "p", 10, 20, /*anew=*/40}, 41);
+    state.Enter({8, kHidden, "p", 20}, 41);
+    EXPECT_EQ(state.spoiled, 0);
+  }
 }
 
 }  // namespace

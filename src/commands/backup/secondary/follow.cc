@@ -86,7 +86,7 @@ class Conductor {
     // Two processes that find different files damaged must not undo each other's work.
     const UnixMs lowest =
         phases_.is_spoiled() ? phase().point : std::max(phase().point, phase().target) + 1;
-    const auto next = points_.After(phase(), phases_.is_spoiled(), lowest);
+    const auto next = points_.After(phase(), phases_.spoiled(), lowest);
     WEIR_TRY(worker_pool_.status());
     if (!next.ok()) return Wait(kTroublePause, std::string(next.status().message()));
     if (*next) return phases_.Propose(**next);
@@ -99,7 +99,7 @@ class Conductor {
   absl::Status ChooseLast() {
     std::optional<Phase> next;
     if (has_folder()) {
-      auto found = points_.After(phase(), phases_.is_spoiled(), phase().point);
+      auto found = points_.After(phase(), phases_.spoiled(), phase().point);
       WEIR_TRY(found.status());
       next = *std::move(found);
       if (points_.passed_over()) spdlog::warn("the backup has later points, but none is whole");

@@ -37,13 +37,13 @@ absl::Status Phases::AskFirst(const wire::EnterPhase& request) {
 
 absl::StatusOr<log::Phase> Phases::Spread() {
   log::Phase latest = phase();
-  is_spoiled_ = false;
+  spoiled_ = 0;
   client::Sweep<wire::EnterPhase> sweep(
       session_.reads(), [&] { session_.Finish(sweep.status()); },
       [&](const Bounds& keys, const wire::EnterPhase::Reply& reply) {
         session_.reads().locator().Confirm(keys.start, reply.route);
         if (reply.state.phase.number > latest.number) latest = reply.state.phase;
-        is_spoiled_ = is_spoiled_ || reply.state.spoiled;
+        spoiled_ = std::max(spoiled_, reply.state.spoiled);
       });
   WEIR_TRY(session_.Insist("reach all ranges", [&] {
     sweep.Reset();

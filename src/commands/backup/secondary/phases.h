@@ -21,8 +21,9 @@ class Phases {
 
   const log::Phase& phase() const { return first_.phase; }
   const log::Secondary& first() const { return first_; }
-  // Whether some range was, when the phase was carried to it.
-  bool is_spoiled() const { return is_spoiled_; }
+  // The highest of any range, when the phase was carried to it.
+  Epoch spoiled() const { return phase().follows() ? spoiled_ : 0; }
+  bool is_spoiled() const { return spoiled() != 0; }
   Session& session() { return session_; }
 
  private:
@@ -34,7 +35,7 @@ class Phases {
   Session session_;
   log::Secondary first_;
   std::optional<uint64_t> spread_number_;
-  bool is_spoiled_ = false;
+  Epoch spoiled_ = 0;
 };
 
 }  // namespace weir::backup

@@ -10,9 +10,9 @@ namespace weir::backup {
 using Kind = log::Phase::Kind;
 
 absl::StatusOr<std::optional<log::Phase>> PointsToLoad::After(const log::Phase& phase,
-                                                              bool is_spoiled, UnixMs lowest) {
+                                                              Epoch spoiled, UnixMs lowest) {
   const bool is_loading = phase.kind == Kind::kLoading;
-  const bool can_build = phase.point != 0 && !is_spoiled && !(is_loading && phase.anew);
+  const bool can_build = phase.point != 0 && spoiled == 0 && !(is_loading && phase.anew);
   const auto reach = Catalog::FindReach(folder_, Bounds{}, kEndOfTime);
   WEIR_TRY(reach.status());
   while (true) {
@@ -30,8 +30,10 @@ absl::StatusOr<std::optional<log::Phase>> PointsToLoad::After(const log::Phase& 
       WEIR_TRY(catalog.status());
       const std::vector<UnixMs> points = catalog->Points(Bounds{});
       const UnixMs had = can_build && !is_loading ? phase.point : 0;
-      next.anew = !points.empty() && points.back() > std::max(next.target, had);
-      if (next.anew) next.target = points.back();
+      if (!points.empty() && points.back() > std::max(next.target, had)) {
+        next.target = points.back();
+        next.anew = std::max<Epoch>(spoiled, 1);
+      }
     }
     passed_over_ = reach->point > std::max(next.target, phase.point);
     if (next.target == 0 || next.target < lowest) return std::nullopt;

@@ -16,7 +16,7 @@ class PointsToLoad {
 
   // The phase that loads the last whole point, if that is `lowest` or later. Its files have been
   // checked. It builds on the point that is shown if it can, and loads all keys anew otherwise.
-  absl::StatusOr<std::optional<log::Phase>> After(const log::Phase& phase, bool is_spoiled,
+  absl::StatusOr<std::optional<log::Phase>> After(const log::Phase& phase, Epoch spoiled,
                                                   UnixMs lowest);
   // DataLoss if files are missing or damaged. The result lasts until the next call or Release().
   absl::StatusOr<const Contents*> ContentsOf(const log::Phase& loading);

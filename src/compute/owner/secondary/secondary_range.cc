@@ -37,7 +37,7 @@ std::optional<std::vector<log::Mutation>> MutationsIn(std::string_view rows, con
 void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
   const log::RangeState& state = log_.state();
   log::Secondary next = state.secondary;
-  next.Enter(request.phase);
+  next.Enter(request.phase, log_.epoch());
   if (request.loaded && next.phase == request.phase) next.NoteLoaded(*request.loaded);
   const bool changes = next != state.secondary;
   if (changes && (!next.valid() || next.loaded.size() > kLoadedCountMax))
@@ -55,7 +55,7 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
   // A range that was joined to this one had yet to enter the phase, so nothing is loaded so far.
   const log::Pin* pin = state.FindPin(log::kShownPin);
   const bool is_whole = state.secondary.phase.kind == Kind::kShown
-                            ? !state.secondary.spoiled && next.phase.point != 0 &&
+                            ? state.secondary.spoiled == 0 && next.phase.point != 0 &&
                                   next.phase.point == state.secondary.phase.point
                             : pin != nullptr && pin->bounds != state.range.bounds;
   if (next.phase.kind == Kind::kLoading && is_whole) Pin();
