@@ -48,7 +48,7 @@ def restart(cluster: Cluster) -> None:
     cluster.start("memory-0")
     cluster.wait_healthy()
     print(f"  healthy {time.monotonic() - began:.1f} s after a crashed node's start, for "
-          f"{cluster.metrics('memory-0')['process_cpu_seconds_total']:.1f} of its CPU-s", flush=True)
+          f"{cluster.metrics('memory-0')['process_cpu_seconds_total']:.1f} CPU-s", flush=True)
 
 
 def measure(cluster: Cluster, keys: int, flags: argparse.Namespace) -> None:

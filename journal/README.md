@@ -38,6 +38,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Files in memory](file-cache.md)
 - [Four bytes a key](index-size.md)
 - [Storing keys by their differences](key-prefixes.md)
+- [Compressing blocks on their way to the disk](compression.md)
 - [When to merge](merge-policy.md)
 - [What a merge moves](what-a-merge-moves.md)
 - [Flushing and merging once, and shipping the files](shipping-files.md)
@@ -151,6 +152,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [0.2 against 0.1.3 on one machine](0.2-against-0.1.3.md)
 - [The tail on separate machines](the-tail-on-separate-machines.md)
 - [What one machine can carry with 60 nodes](sixty-processes.md)
+- [Three hundred processes, and a plan for a thousand](three-hundred-processes.md)
 - [Six billion keys](six-billion-keys.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Frames in the client](client-frames.md)
