@@ -71,7 +71,7 @@ Nearly all refusals were at one owner and one proxy, for being overtaken. That f
 
 The next run had those changes, but its hosts stole 1.7 cores of the median machine, and the wire model itself missed a third of its writes. Medians were 126 ms and more, and all nodes still called the roll.
 **Several proxies' bulk loads nearly stood still for 10 to 35 s,** with millions of retries and up to 1,340 unknown outcomes. Owners had counted few of those retries as refusals. Stalling nodes at random on one machine did not reproduce it.
-`weir_client_retries_total` now names the cause.
+One stall began with a lapse of the proxy's lease and lasted about 20 s, which led to [a bug that fits](bugs/a-load-retries-an-old-write.md). `weir_client_retries_total` now names the cause of each retry.
 
 ## Not built
 

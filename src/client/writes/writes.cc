@@ -218,6 +218,13 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
            writes_.loop_.now() < birth_.at + lease_periods.length();
   }
 
+  // Until the lease has run out for the ranges that it misses, their nodes may yet return in time.
+  bool StaysOld() const {
+    return has_birth() &&
+           writes_.loop_.now() >=
+               writes_.origin_->lease_periods.ExceptionsOf(birth_.lease_period).expiry;
+  }
+
   // True if it is to be sent again.
   bool OnLate() {
     const bool is_born_anew = Renew();
@@ -359,6 +366,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
       outlook_ = Outlook::kDenied;
       denial_ = std::make_unique<std::string>(detail);
     }
+    if (code == Code::kBusy && detail == wire::Write::kOutOfTouch && StaysOld())
+      Raise(outlook_, Outlook::kHopeless);
     const bool is_late = code == Code::kBusy && detail == wire::Write::kOvertaken;
     // The lane may have another clock by now, or its last reading may have been slow.
     if (has_birth() && (is_late || code == Code::kRetry)) writes_.deadlines_->Probe(link);

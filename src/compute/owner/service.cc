@@ -477,7 +477,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     write.place = nullptr;
     write.withdrawn = true;
     if (request.in_doubt) return range.Serve(write);
-    lane_.replies.Fail(to, Code::kBusy, "the node was out of touch with most of the key's copies");
+    lane_.replies.Fail(to, Code::kBusy, wire::Write::kOutOfTouch);
   }
 
   void Handle(Requester to, const wire::Extend& /*request*/) {

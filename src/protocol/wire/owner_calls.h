@@ -98,6 +98,9 @@ struct Write {
   // The detail of the kBusy for a write that may have been overtaken.
   static constexpr std::string_view kOvertaken =
       "the write was delayed, and another connection may have used its keys meanwhile";
+  // Likewise, if it is late only by the silence of `unreached`. No later birth helps it then.
+  static constexpr std::string_view kOutOfTouch =
+      "the node was out of touch with most of the key's copies";
   struct Reply {
     std::string_view outcomes;  // See protocol/wire/operations.h.
     WEIR_FIELDS(outcomes)
