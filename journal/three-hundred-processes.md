@@ -69,6 +69,9 @@ It [asked all nodes about all keys for each range](bugs/a-recovery-of-many-range
 | Idle: the nodes' cores; etcd's; packets a second | 0.74; 0.25; 7,100 | 1.5 cores |
 | `weir status`, s | 0.7 to 0.8 | |
 
+A backup beside 1,200 writes a second **did not finish its base** in the time left, in that run or in a second. In the second, it could take no point for 30 s: "the ranges kept changing during the read".
+The machine's load average was over 200, writes waited up to 330 ms, and standbys took ranges about 50 times a second. So this says little about a quiet cluster, but it shows that a point needs all ranges to stand still. With 9 nodes and 1,980 ranges, the lag stayed within 3 and 4 s in two runs.
+
 ## Wrong guesses
 
 - **That the searches were the whole trouble.** They were 85% of a move's cost by my estimate. Without them the cluster got further, and collapsed all the same.
