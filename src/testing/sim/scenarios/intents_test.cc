@@ -83,6 +83,24 @@ class Intents : public Scenario {
     return call;
   }
 
+  // As another owner would, to the first node. The code is set once the call itself is answered.
+  const std::optional<rpc::Code>& Send(wire::IntentCall call, const Operation& step) {
+    Buffer steps;
+    wire::EncodeOperation(steps, step);
+    call.operations = steps.view();
+    auto& [item, code] = sent_.emplace_back(Encoded(Encoded(call)), std::nullopt);
+    scene_.BeginCall(wire::IntentBatch{item}, [&code = code](const auto& result) {
+      wire::Answer answer;
+      if (result.ok() && Decode(result.reply.items, answer)) code = answer.code;
+    });
+    scene_.Pass(3ms);
+    return code;
+  }
+  // For all that it can tell, its range may have another owner.
+  void CutFirstNodeOffFromMemory() {
+    for (const size_t index : {0, 1, 2}) scene_.CutOffFromCompute(index, 1h);
+  }
+
   size_t CountLeft() const {
     size_t count = 0;
     for (const auto& [range, state] : states_) count += state.first + state.second;
@@ -92,6 +110,7 @@ class Intents : public Scenario {
   std::map<RangeId, std::pair<size_t, size_t>> states_;  // Its intents and its deliveries.
   std::function<void()> on_decided_;
   std::deque<Call> calls_;
+  std::deque<std::pair<std::string, std::optional<rpc::Code>>> sent_;
   Scene scene_{3, /*ack_disk=*/true, /*compute_count=*/2};
   Route upper_;
 };
@@ -221,6 +240,87 @@ TEST_F(Intents, OneThatNobodyOwnsIsClosedUnasked) {
   scene_.Pass(2100ms);
   EXPECT_EQ(CountLeft(), 0);
   EXPECT_EQ(scene_.Get("b"), "no value");
+}
+
+TEST_F(Intents, AHomeThatMayBeDeposedAbortsNoIntentThatItDoesNotKnow) {
+  const auto is_aborted_when_asked = [this](uint64_t id) {
+    Buffer steps;
+    wire::EncodeOperation(steps, Increment("x"));
+    const std::string item = Encoded(Encoded(wire::IntentCall{
+        .intent = id, .operations = steps.view(), .own_key = "a", .number = uint64_t{1} << 62}));
+    scene_.TellSecondCompute(wire::IntentBatch{item});
+    scene_.Pass(3ms);
+    EXPECT_EQ(CountLeft(), 1);
+    Send({.kind = wire::IntentCall::Kind::kAsk, .intent = id, .own_key = "x"}, {.key = "a"});
+    scene_.Pass(100ms);
+    return CountLeft() == 0;
+  };
+  EXPECT_TRUE(is_aborted_when_asked(7));
+  CutFirstNodeOffFromMemory();
+  EXPECT_FALSE(is_aborted_when_asked(8));
+}
+
+TEST_F(Intents, APartThatMayBeDeposedCallsNoIntentClosedThatItDoesNotKnow) {
+  const wire::IntentCall finish{.kind = wire::IntentCall::Kind::kFinish, .intent = 7};
+  EXPECT_EQ(Send(finish, {Kind::kErase, "b"}), rpc::Code::kOk);
+  scene_.Pass(100ms);
+  CutFirstNodeOffFromMemory();
+  const std::optional<rpc::Code>& answer = Send(finish, {Kind::kErase, "b"});
+  scene_.Pass(100ms);
+  EXPECT_NE(answer, rpc::Code::kOk);
+}
+
+TEST_F(Intents, ASecondFinishWaitsUntilTheFirstHasCommitted) {
+  ASSERT_EQ(Send({.intent = 7, .own_key = "x", .number = uint64_t{1} << 62}, Add("b", 1)),
+            rpc::Code::kOk);
+  ASSERT_TRUE(scene_.Call(wire::Hold{.key = "c", .freeze = true, .keys = {{"c", "d"}}}));
+  const wire::IntentCall finish{.kind = wire::IntentCall::Kind::kFinish, .intent = 7};
+  const std::optional<rpc::Code>& first = Send(finish, Add("b", 1));
+  const std::optional<rpc::Code>& second = Send(finish, Add("b", 1));
+  EXPECT_EQ(first, std::nullopt);
+  EXPECT_EQ(second, std::nullopt);
+  scene_.Pass(100ms);
+  EXPECT_EQ(second, rpc::Code::kOk);
+  EXPECT_EQ(scene_.Get("b"), "1");
+}
+
+// The money comes before "a" does, so at no time is the floor the first guard to fail.
+TEST_F(Intents, AFloorThatHasFailedStaysSoUntilTheDecision) {
+  scene_.CutOff(scene_.compute(1), scene_.compute(0), 15ms);
+  size_t outcome_count = 0;
+  scene_.UseClient(0, [&](Store& store) {
+    const Steps steps = {
+        {.kind = Kind::kCheck, .key = "a", .condition = Condition::kEquals, .expected = "1"},
+        Add("x", -100),
+        Floor("x"),
+        Add("a", 100)};
+    store.Transact(steps, [&](Status, auto outcomes) { outcome_count = outcomes.size(); });
+  });
+  scene_.Pass(3ms);
+  ASSERT_EQ(CountLeft(), 1);
+  ASSERT_EQ(scene_.Write({Add("x", 100)}), Code::kOk);
+  scene_.Put("a", "1");
+  scene_.Pass(100ms);
+  EXPECT_EQ(outcome_count, 1);
+}
+
+TEST_F(Intents, ALateDeliveryDoesNotBringAnExpiredCounterBack) {
+  ASSERT_EQ(scene_.Write({{.kind = Kind::kPut,
+                           .key = "x",
+                           .value = "10",
+                           .expiry = Operation::Expiry::kAfter,
+                           .expiry_ms = 100}}),
+            Code::kOk);
+  ASSERT_EQ(BeginUndelivered(Payment(3), 500ms).code, Code::kOk);
+  scene_.Pass(200ms);
+  // This has the range's time pass the deadline.
+  ASSERT_EQ(
+      scene_.Write(
+          {{.kind = Kind::kPut, .key = "y", .expiry = Operation::Expiry::kAfter, .expiry_ms = 1}}),
+      Code::kOk);
+  scene_.Pass(10ms);
+  ASSERT_EQ(scene_.Get("y"), "no value");
+  EXPECT_EQ(scene_.Get("x"), "no value");
 }
 
 TEST_F(Intents, ThoseThatLastAreReportedAndHoldUpAPurge) {
