@@ -202,15 +202,18 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     call.end = Call::End::kRefused;
     allowed = allowed || (std::ranges::any_of(call.steps, &Step::is_logged) && overloaded_());
     const bool writes = std::ranges::any_of(call.steps, &Step::is_logged);
+    const auto due = earliest_due_times_.find(index);
+    const bool is_overdue = due != earliest_due_times_.end() && world_.now() >= due->second;
     if (status.message.starts_with("the memory nodes' clocks disagree")) {
       const bool all_are_up = call.began >= must_succeed_from_ && !has_exile_;
       allowed = (writes ? ClocksMayRefuseWrite : ClocksMayRefuseRead)(world_, all_are_up);
       if (writes) refused_for_clocks_[call.client] = tick_;
     } else if (status.message == wire::Write::kOvertaken) {
       // Slow disks can hold a write at a hot key for that long in a healthy cluster too.
-      const auto due = earliest_due_times_.find(index);
-      allowed = allowed || (due != earliest_due_times_.end() && world_.now() >= due->second);
-    } else if (writes && call.began <= refused_for_clocks_[call.client]) {
+      allowed = allowed || is_overdue;
+      overtaken_[call.client] = tick_;
+    } else if (writes && (call.began <= refused_for_clocks_[call.client] ||
+                          (is_overdue && call.began <= overtaken_[call.client]))) {
       allowed = true;  // A client sheds the writes that wait behind a refused one.
     }
   } else {

@@ -138,6 +138,7 @@ class Recorder {
   std::vector<Bounds> lost_ranges_;  // Even one without any of the keys may have held a pin.
   bool allows_damage_ = false;
   std::map<uint32_t, Tick> refused_for_clocks_;  // When a write last was, by its client.
+  std::map<uint32_t, Tick> overtaken_;           // Likewise.
   std::vector<bool> answered_;
   std::vector<size_t> taking_turns_;               // The calls that may still be doing so.
   std::map<size_t, Duration> earliest_due_times_;  // By the call's index.
