@@ -323,6 +323,27 @@ TEST_F(Intents, ALateDeliveryDoesNotBringAnExpiredCounterBack) {
   EXPECT_EQ(scene_.Get("x"), "no value");
 }
 
+TEST_F(Intents, TheFeedGivesNoLaterWriteOfAGroupBeforeADeliveryToIt) {
+  std::string cursor;
+  scene_.UseClient(1, [&](Store& store) {
+    store.OpenFeed({"x", "y"}, [&](Status /*status*/, std::string_view first) { cursor = first; });
+  });
+  scene_.Pass(100ms);
+  ASSERT_EQ(BeginUndelivered({Add("x{g}1", 1), Add("a", 1)}, 100ms).code, Code::kOk);
+  scene_.Put("x{g}2", "later");
+  std::vector<std::string> batch;
+  scene_.UseClient(1, [&](Store& store) {
+    store.ReadFeed({cursor}, [&](Status /*status*/, const FeedPage& page) {
+      for (const Change& change : page.changes) {
+        batch.emplace_back(change.key);
+        if (change.ends_transaction) break;
+      }
+    });
+  });
+  scene_.Pass(1s);
+  EXPECT_THAT(batch, testing::Contains("x{g}1"));
+}
+
 TEST_F(Intents, ThoseThatLastAreReportedAndHoldUpAPurge) {
   EXPECT_EQ(BeginUndelivered({{Kind::kErase, "x"}, Add("a", 1)}, 5s).code, Code::kOk);
   EXPECT_FALSE(scene_.Call(wire::PreparePurge{scene_.first.range.id}));
