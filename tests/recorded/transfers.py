@@ -18,7 +18,9 @@ class Transfers(Partitions, Crashes):
     def _faults(self, ack: str) -> list[Fault]:
         self._ack = ack
         more = [self.stutter, self.flap, self.cut_owner_from_peers, self.freeze_quorum,
-                self.split_brain, self.down_and_up, self.empty_disk] if self.THOROUGH else []
+                self.down_and_up, self.empty_disk] if self.THOROUGH else []
+        if ack == "memory":  # Otherwise two copies cannot commit without etcd.
+            more.append(self.split_brain)
         return [self.kill_owner, self.freeze_bank_owner, self.deafen_owner, self.kill_one_of_each,
                 self.kill_amid_moves, *more]
 
