@@ -41,6 +41,17 @@ A drain costs a round trip, so a client sends one only for ten seconds after it 
 Four of those runs had transfers that waited for 1 to 2 s, the one without a reader too. We guessed at routes that owners had yet to learn. The cause was an addition that a moved home had left behind:
 its client's later additions waited for it, but nobody asked about it, as two additions do not conflict.
 
+With that mended, we ran 20,000 transfers a second for 12 s, while the machine's other cores had a load of 110 to 230:
+
+| Reader | Done, and failed | Median and worst, ms | Transfers' p99 and worst, ms | Transfers that failed |
+| --- | --- | --- | --- | --- |
+| `SNAPSHOT OPEN` | 8, 0 | 137, 2,977 | Failed, 1,382 | 3,510 |
+| The same again | 12, 0 | 142, 375 | 48, 142 | 0 |
+| `weir backup`, with a point every two seconds | 5, 0 | 2,081, 3,317 | 38, 215 | 0 |
+| None | | | Failed, 1,521 | 3,392 |
+
+In the last run, standbys took over a thousand ranges from owners that were running, and transfers were refused for overload. We did not record that for the first. No run had the full rate, or a machine to itself.
+
 ### Keeping readers from starving transactions
 
 A drain beats every transaction, so the [gate](snapshots.md#freezes-that-never-end) has to leave them room. It counted a batch as 16 ms at most. With commits of 25 ms, the gap could then be too short for a transaction ever to be decided.
