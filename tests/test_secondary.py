@@ -89,7 +89,8 @@ def test_a_planned_switch_loses_nothing_and_is_reversed(primary, secondary, tmp_
         catch_up(secondary)
         assert "secondary of the cluster" in secondary.run("status").stdout
         assert_read_only(second)
-        for words in (["INCR", "n"], ["DELRANGE", "a", "b"], ["PEXPIRE", "a/filler/000", 1]):
+        for words in (["INCR", "n"], ["DELRANGE", "a", "b"], ["PEXPIRE", "a/filler/000", 1],
+                      ["MSET", "a", 1, "z", 1]):
             with pytest.raises(redis.ReadOnlyError):
                 second.execute_command(*words)
         with pytest.raises(redis.ResponseError, match="no change feed"):
@@ -290,16 +291,17 @@ class Books:
     def transfer(self, client):
         payer, payee = self.chance.sample(self.keys, 2)
         amount = self.chance.randrange(100)
-        for key, change in ((payer, -amount), (payee, amount)):
-            value = b"%d %d" % (int(self.history[-1][key].split()[0]) + change, len(self.history))
-            self.history.append(self.history[-1] | {key: value})
-            client.set(key, value)
+        rows = {key: b"%d %d" % (int(self.history[-1][key].split()[0]) + change, len(self.history))
+                for key, change in ((payer, -amount), (payee, amount))}
+        self.history.append(self.history[-1] | rows)
+        client.mset(rows)
 
     def step_of(self, rows):
         """The rows must be as they were at some moment."""
         own = {key: rows[key] for key in self.keys}
         step = max(int(value.split()[1]) for value in own.values())
         assert own == self.history[step]
+        assert sum(int(value.split()[0]) for value in own.values()) == 1000 * len(own)
         return step
 
 
