@@ -38,7 +38,7 @@ absl::StatusOr<std::optional<log::Phase>> PointsToLoad::After(const log::Phase& 
     passed_over_ = reach->point > std::max(next.target, phase.point);
     if (next.target == 0 || next.target < lowest) return std::nullopt;
     const size_t excluded_count = excluded_.size();
-    const absl::Status flaw = ContentsOf(next).status();
+    absl::Status flaw = ContentsOf(next).status();
     if (flaw.ok()) return next;
     if (excluded_.size() == excluded_count) return flaw;
   }
