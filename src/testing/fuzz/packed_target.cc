@@ -44,10 +44,11 @@ const Sample& TheSample() {
 Inputs Seeds() {
   const Sample& sample = TheSample();
   Inputs seeds;
-  for (uint16_t part = 0; part < sample.part_count(); ++part) {
+  for (size_t part = 0; part < sample.part_count(); ++part) {
     const std::string bytes = sample.bytes.substr(
         sample.starts[part], sample.starts[part + 1] - sample.starts[part] - store::kChecksumSize);
-    seeds.push_back(InputOf({part, bytes.substr(0, bytes.find_last_not_of('\0') + 1)}));
+    seeds.push_back(
+        InputOf({static_cast<uint16_t>(part), bytes.substr(0, bytes.find_last_not_of('\0') + 1)}));
   }
   return seeds;
 }
