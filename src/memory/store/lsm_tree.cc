@@ -216,7 +216,7 @@ class LsmTree final : public Tree {
             .immutable_bytes = memtables_.immutable_bytes(),
             .immutable_count = memtables_.immutable().size(),
             .file_bytes = claims_->OwnBytes(),
-            .unpacked_bytes = claims_->unpacked_bytes(),
+            .unpacked_bytes = claims_->OwnUnpackedBytes(),
             .stored_bytes = claims_->OwnBytes() + claims_->UnclaimedBytes(),
             .garbage_bytes = GarbageBytes(),
             .erased_bytes = ErasedBytes() + EndedBytes(),

@@ -48,6 +48,12 @@ uint64_t FileClaims::OwnBytes() const {
   return inside_bytes_ - overclaimed_bytes_;
 }
 
+uint64_t FileClaims::OwnUnpackedBytes() const {
+  if (inside_bytes_ == 0) return 0;
+  const double own_share = static_cast<double>(OwnBytes()) / static_cast<double>(inside_bytes_);
+  return static_cast<uint64_t>(own_share * static_cast<double>(unpacked_bytes_));
+}
+
 double FileClaims::UnclaimedBytes(const SortedFile& file) const {
   const auto claim = std::ranges::find(partial_, &file, [](auto& one) { return one.file.get(); });
   return claim == partial_.end() ? 0 : std::max(claim->Unclaimed(), 0.0);

@@ -13,13 +13,13 @@ class FileClaims {
   ~FileClaims();
 
   uint64_t inside_bytes() const { return inside_bytes_; }
-  uint64_t unpacked_bytes() const { return unpacked_bytes_; }  // The same, as reads see them.
   uint64_t whole_bytes() const { return whole_bytes_; }
   // This tree's share of what nobody claims.
   uint64_t UnclaimedBytes() const;
   double UnclaimedBytes(const SortedFile& file) const;
   // Trees whose bounds lie in one block each claim all of it. This counts only a share of that.
   uint64_t OwnBytes() const;
+  uint64_t OwnUnpackedBytes() const;  // The same, as reads see them.
 
  private:
   struct Claim {
