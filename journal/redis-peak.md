@@ -54,7 +54,7 @@ An owner's lane costs about 0.2 cores however little it carries. Nearly a third 
 Fewer lanes would meet the goal for CPU, but lower the peak. They would also slow the C++ client, and pools, whose lanes are 70% in the kernel. So the defaults stay.
 
 Having the lanes [share their connections](shared-connections.md), as in a wide cluster, saved 4% to 8% of the CPU on twelve crowded cores. A spacing of 0.5 or 1 ms raised no rate there.
-I suspected the port's separate lanes of the median's rise at 200,000/s. Two lanes that do both jobs had 10.0 and 7.6 ms, and one for each job 10.2 and 7.8. So that rise is still untraced.
+The port's separate lanes probably explain why the median at 200,000/s rose in this release, since an owner that also serves Redis halves its spacing. On 32 cores one run had 6.3 ms with shared lanes, against 7.7 to 7.9. Twelve crowded cores showed no difference.
 
 ## On 20 + 40 machines
 
@@ -72,6 +72,28 @@ Nearly all refusals were at one owner and one proxy, for being overtaken. That f
 The next run had those changes, but its hosts stole 1.7 cores of the median machine, and the wire model itself missed a third of its writes. Medians were 126 ms and more, and all nodes still called the roll.
 **Several proxies' bulk loads nearly stood still for 10 to 35 s,** with millions of retries and up to 1,340 unknown outcomes. Owners had counted few of those retries as refusals. Stalling nodes at random on one machine did not reproduce it.
 One stall began with a lapse of the proxy's lease and lasted about 20 s, which led to [a bug that fits](bugs/a-load-retries-an-old-write.md). `weir_client_retries_total` now names the cause of each retry.
+
+## Where it ended
+
+This was 8057aec5 on 32 cores, whose host was busier than before. Each figure is one run of 3 to 5 s.
+
+| `benchmarks/peers.py`, thousand writes/s at the peak | Weir | Valkey | Kvrocks |
+| --- | --- | --- | --- |
+| Deep pipelines, files on the disk | 704, 978, 928 | 370, 241 | 231, 260 |
+| 10,000 connections without pipelining | 170 | 138 | |
+
+Valkey has reached 538,000 to 604,000 on quieter hosts, so these ratios flatter Weir. `headline.py` gave 756,000 at 11.9 CPU-s a million, beside the C++ client's 1,120,000 at 6.9. So the changes above did not move the peak.
+
+| Offered, thousand writes/s | Carried | Median; worst write, ms |
+| --- | --- | --- |
+| 500 | All | 9.6; 28 |
+| 750 | All | 13.5; 43 |
+| 1,000 | **540** | 466; 720 |
+| 2,000 | **429** | Refused; 476 |
+
+**Past the peak the rate fell to between half and two thirds of it,** although no kind of lane was over three quarters busy on average. That is untraced. Those rows ran in turn on one cluster, so the later ones also read more from files.
+
+With a window of 8,192 the defaults gave 815,000. Shared connections gave 941,000, a fourth owning lane 912,000, and two port lanes in place of three 916,000. Those are within the host's noise, but sharing also had the least CPU, and deserves a proper trial.
 
 ## Not built
 
