@@ -53,6 +53,7 @@ A waiter now yields only in the order of grants, and asks with its true rank. Pa
 - **A purge must clean the home too.** The feed's log of the home holds the parts' values, so each of its files now spans the groups of its deliveries. A purge also waits for the intents and deliveries that it finds.
 - **A due time cannot be sent to a part,** which has another clock and does not know how long the call took. So the part says for how long its keys had been unused, and the home judges. That needs a fresh reading of the witnesses after the votes, which replaces the one at the write's arrival.
 - **A client's order needs a wait among additions.** After `UNKNOWN`, a later addition must not pass the earlier one's intent. That wait asked nobody, so after a fail-over it lasted until the next sweep: one run under load refused 62 writes after 2 s.
+- **An independent check found three more.** A held write was dated by its port's silence only if the home's range had lacked a quorum; now any that spans groups is. A home whose time was ahead erased live keys of its parts, and a part whose time was ahead dropped a new key at once. A vote now has the part's time, and both are refused as `clocks`.
 - **A home whose clock is behind would pass every waiter.** So a Prepare counts as half a second old at most when locks are granted.
   At first that age was worked out at each look, from a wall clock that runs on during a turn. Two old Prepares then each seemed younger than the other, and woke each other until the lane was ended as hung. The recorded check found it; the simulator's clocks stand still within a turn. The age is now fixed, and no wait ends in the turn in which it began.
 

@@ -452,7 +452,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     const Sender sender = KeyUses::SenderOf(request);
     if (sender != kNobody && write.writes()) {
       const std::optional<wire::Write> old =
-          request.unreached.empty() ? std::nullopt : DatedBySilence(request, range->log(), lane_);
+          request.unreached.empty()
+              ? std::nullopt
+              : DatedBySilence(request, range->log(), lane_, write.across != nullptr);
       write.place = uses.Enter(old ? *old : request, keys);
       if (old && uses.Judge(write.place) == KeyUses::Range::Verdict::kOvertaken)
         return RefuseOld(to, request, *range, write);

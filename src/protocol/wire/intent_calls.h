@@ -68,7 +68,8 @@ struct Vote {
 
   uint64_t unused_us = 0;  // For so long, no other sender had used the keys.
   std::string_view keys;   // One after another, in order.
-  WEIR_FIELDS(unused_us, keys)
+  UnixMs time = 0;         // The range's.
+  WEIR_FIELDS(unused_us, keys, time)
 };
 
 struct IntentBatch {

@@ -223,7 +223,7 @@ void Coordinator::OnVote(Transaction& transaction, uint32_t part, Code code,
     return fail(Code::kBusy, "too many reads are waiting");
   voter.memory = {lane_.reads_memory, body.size()};
   wire::Vote vote;
-  if (!Decode(body, vote) || !transaction.TakeVote(part, vote.keys))
+  if (!Decode(body, vote) || !transaction.TakeVote(part, vote))
     return fail(Code::kBusy, "another owner sent a malformed vote");
   if (transaction.origin_.sender == kNobody) return;
   const auto unused_us = static_cast<int64_t>(std::min(vote.unused_us, kUnusedUsMax));

@@ -67,8 +67,9 @@ void Spread::PutPrepare(size_t part, Buffer& out) const {
   if (may_skip_) wire::EncodeOperation(out, {.kind = Kind::kIf, .key = KeyOf(part)});
 }
 
-bool Spread::TakeVote(size_t part, std::string_view keys) {
-  Reader reader(keys);
+bool Spread::TakeVote(size_t part, const wire::Vote& vote) {
+  parts_time_ = std::max(parts_time_, vote.time);
+  Reader reader(vote.keys);
   for (Values::Entry& entry : ValuesOf(part, values_.entries())) {
     wire::Vote::Key told;
     if (!reader(told) || told.key != entry.key()) return false;
@@ -79,6 +80,19 @@ bool Spread::TakeVote(size_t part, std::string_view keys) {
     has_deadlines_ = has_deadlines_ || told.deadline != 0;
   }
   return reader.done();
+}
+
+bool Spread::ClocksClash(const Effect& effect, TimeSpan clocks, UnixMs logged_time) const {
+  const auto ends_early_here = [&](const Values::Entry& entry) {
+    const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline;
+    return clocks.earliest < deadline && deadline <= logged_time;
+  };
+  const auto ends_early_there = [&](const log::Mutation& mutation) {
+    return clocks.latest < mutation.deadline && mutation.deadline <= parts_time_ &&
+           GroupOf(mutation.key) != GroupOf(steps_.front().key);
+  };
+  return (has_deadlines_ && std::ranges::any_of(values_.entries(), ends_early_here)) ||
+         std::ranges::any_of(effect.mutations, ends_early_there);
 }
 
 void Spread::SortMutations(Effect& effect) {

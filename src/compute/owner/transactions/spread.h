@@ -32,11 +32,14 @@ class Spread {
   // The operations of its Prepare.
   void PutPrepare(size_t part, Buffer& out) const;
   // False unless they are just the keys that the part was to read.
-  [[nodiscard]] bool TakeVote(size_t part, std::string_view keys);
+  [[nodiscard]] bool TakeVote(size_t part, const wire::Vote& vote);
 
   // The rest requires all votes.
   const Values& values() const { return values_; }
   bool has_deadlines() const { return has_deadlines_; }
+  // Whether wrong clocks have moved the time of the home, or of a part, past a deadline that the
+  // other has yet to reach. A live key would then be gone at once.
+  bool ClocksClash(const Effect& effect, TimeSpan clocks, UnixMs logged_time) const;
   // The operations of its Finish, given the effect of all steps at that time.
   void PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const;
   // Must come before that.
@@ -63,6 +66,7 @@ class Spread {
   std::string_view operations_;
   std::vector<Operation> steps_;  // All, and then the home's again.
   uint32_t step_count_ = 0;
+  UnixMs parts_time_ = 0;  // The latest.
   bool may_skip_ = false;
   bool has_deadlines_ = false;
   absl::InlinedVector<Part, 4> parts_;

@@ -149,7 +149,7 @@ Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
     Fail(write, Code::kBusy, "the intent's id is in use");
     return Stage::kDeciding;
   }
-  wire::Vote vote{.keys = keys.view()};
+  wire::Vote vote{.keys = keys.view(), .time = log_.state().time};
   if (call.sender != kNobody) {
     const Instant now = lane_.loop.ExactNow();
     const Instant used =

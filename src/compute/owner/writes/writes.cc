@@ -698,6 +698,8 @@ Writes::Stage Writes::Decide(Group& batch) {
   Effect effect =
       Evaluate(write.all_steps(), batch.values(), keys_.watches(), now, std::move(shared_.outcomes),
                write.across ? &write.across->values() : nullptr);
+  if (write.across && write.across->ClocksClash(effect, *clocks, logged_time))
+    return turn_away(Refusal::kClocks);
   if (write.across && !coordinator_.PutDeliveries(*write.across, effect, now, shared_.bodies)) {
     Fail(write, Code::kTooLarge, Coordinator::kDeliveriesTooLarge);
     return Stage::kDeciding;

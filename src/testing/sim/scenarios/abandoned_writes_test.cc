@@ -117,6 +117,15 @@ class Stage {
     EXPECT_EQ(scene_.Get("trip"), outcome_ == Status::Code::kOk ? "started" : "completed");
     return outcome_.value();
   }
+  // The same for a transaction whose home is in the added range.
+  Status::Code TransactBehindAnother() {
+    also_writes_ = "user";
+    return WriteBehindAnother();
+  }
+  void RaiseLevel() {
+    for (const size_t index : {0, 1}) scene_.compute(index).directory()->RaiseLevel(kKnownLevel);
+    scene_.Pass(2s);
+  }
   void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
 
   // As if they shared a machine, whose clock stands still too.
@@ -217,7 +226,10 @@ class Stage {
     if (held_in_) front_end_.origin().birth.lease_period = *std::exchange(held_in_, {});
     outcome_.reset();
     lane_.Post([this, value] {
-      router_->Put("trip", value, [this](Status status) { outcome_ = status.code; });
+      std::vector<Operation> steps = {{Operation::Kind::kPut, "trip", value}};
+      if (also_writes_) steps.push_back({Operation::Kind::kPut, *also_writes_, value});
+      router_->Transact(steps,
+                        [this](Status status, auto /*outcomes*/) { outcome_ = status.code; });
     });
   }
 
@@ -231,6 +243,7 @@ class Stage {
       client::MakeRouter(lane_, {"compute-0"}, client::Shedding::kOff, &front_end_.origin());
   std::optional<Status::Code> outcome_;
   std::optional<lease::LeasePeriod> held_in_;
+  std::optional<std::string_view> also_writes_;
 };
 
 using AbandonedWrites = Scenario;
@@ -315,6 +328,20 @@ TEST_F(AbandonedWrites, NoneThatTheNetworkHeldLandsOnARangeThatHasMovedBackInRea
     stage.ChangeReplicas({"memory-0", "memory-1", "memory-3"});
     if (changes_owner) stage.RestartTheOwner();
     EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+  }
+}
+
+// Only the range of the transaction's part needs the two nodes.
+TEST_F(AbandonedWrites, NorOnAPartOfATransactionWhoseHomeIsInReach) {
+  for (const bool is_across : {false, true}) {
+    SCOPED_TRACE(is_across);
+    Stage stage;
+    stage.RaiseLevel();
+    stage.AddARange({"memory-0", "memory-3", "memory-4"});
+    stage.HoldTheClientsBytes();
+    stage.MissTwoCopies(700ms);
+    EXPECT_EQ(is_across ? stage.TransactBehindAnother() : stage.WriteBehindAnother(),
+              Status::Code::kBusy);
   }
 }
 
