@@ -54,12 +54,31 @@ A waiter now yields only in the order of grants, and asks with its true rank. Pa
 - **A due time cannot be sent to a part,** which has another clock and does not know how long the call took. So the part says for how long its keys had been unused, and the home judges. That needs a fresh reading of the witnesses after the votes, which replaces the one at the write's arrival.
 - **A client's order needs a wait among additions.** After `UNKNOWN`, a later addition must not pass the earlier one's intent. That wait asked nobody, so after a fail-over it lasted until the next sweep: one run under load refused 62 writes after 2 s.
 - **An independent check found three more.** A held write was dated by its port's silence only if the home's range had lacked a quorum; now any that spans groups is. A home whose time was ahead erased live keys of its parts, and a part whose time was ahead dropped a new key at once. A vote now has the part's time, and both are refused as `clocks`.
+  The first fix is coarse: while two memory nodes that any range needs are silent, it refuses such writes in all ranges, if another connection has used their keys. An exact one would have each vote say for how long its range has had quorums without those nodes.
 - **A home whose clock is behind would pass every waiter.** So a Prepare counts as half a second old at most when locks are granted.
   At first that age was worked out at each look, from a wall clock that runs on during a turn. Two old Prepares then each seemed younger than the other, and woke each other until the lane was ended as hung. The recorded check found it; the simulator's clocks stand still within a turn. The age is now fixed, and no wait ends in the turn in which it began.
 
 ## Speed
 
-The figures are in [Performance](../docs/performance.md).
+`benchmarks/transfers.py`, on 12 cores of a busy machine: three compute nodes of one lane, three memory nodes, and the generator. It had 200,000 accounts in 12 ranges. Each is one run of 3 s. **The goals are for 32 cores, where it was not run.**
+
+| Load | A second | Median and p99, ms |
+| --- | --- | --- |
+| Spread, at its peak, C++ client | 64,800 | 30, 70 |
+| All pay one account, likewise | 46,100 | 42, 76 |
+| All draw on one payer, likewise | 51,500 | 37, 114 |
+| Spread, steady, RESP | 39,700 | 16, 26 |
+| One payer, steady, C++ client; RESP | 10,000 | 10, 15; 15, 26 |
+| Spread, steady, C++ client, with a node frozen every 2 s (6 s, an earlier build) | 20,000 | 9, 18; the worst took 51 |
+
+The lanes were the limit, at 40 to 50 µs for each transfer. No function had over 8% of that. The first build gave 56,500 spread, and 26,400 and 33,500 to one account. Four changes followed, and the machine's noise hides what each gains:
+
+- A Redis transfer to a hot account waited for the witnesses twice. Requests held on arrival fell from 143,000 to 1,400 in a run.
+- The home keeps one copy of the steps, and a Finish has only three fields.
+- The latest sums were all dropped whenever they reached 32 KiB. Now the older half goes. A transfer takes 2.6 lookups.
+- Locks are found by hash. An interval is searched for through all of them.
+
+Without transactions, callgrind counts 23,640 instructions in a compute node for a `SET` and a `GET`, against 23,430 in the commit before "Let owners carry out transactions across groups". That is 0.9% more, and 2.3% within the owner. It was not timed.
 
 ## A floor is two steps
 

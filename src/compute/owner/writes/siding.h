@@ -79,6 +79,7 @@ class Siding {
   absl::flat_hash_map<WriteId, uint64_t> tags_;  // Of the latest attempt at each.
   std::vector<uint64_t> due_;
   io::Deferred turn_end_{loop_, [this] {
+                           // NOLINTNEXTLINE(modernize-loop-convert): it grows meanwhile.
                            for (size_t i = 0; i < due_.size(); ++i) Review(due_[i]);
                            due_.clear();
                          }};
