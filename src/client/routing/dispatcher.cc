@@ -252,7 +252,7 @@ void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_
 }
 
 void Dispatcher::Review(PendingCall& pending_call) {
-  const auto reason_or = [&](std::string otherwise) {
+  const auto reason_or = [&](const std::string& otherwise) {
     return pending_call.put_off_for_ ? *pending_call.put_off_for_ : otherwise;
   };
   if (pending_call.unanswered_) {
