@@ -193,3 +193,4 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Where no fix exists](where-no-fix-exists.md)
 - [An independent check of 0.5.0](independent-check-of-0.5.md)
 - [An independent check of batches, witnesses and the roll call](independent-check-of-batches.md)
+- [An independent check of transactions and the secondary](independent-check-of-transactions.md)
