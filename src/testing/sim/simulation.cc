@@ -436,6 +436,10 @@ class Simulation {
   }
 
   void Serve() {
+    // Compute nodes may have lost their leases long after the last fault, while a memory node was
+    // starting. Their clients must rule out a pause in that time too.
+    world_.Disturb(0s);
+    AwaitAnswers();
     world_.Note("the cluster has healed");
     recorder_.DemandSuccess(nemesis_.has_exile(), [this] {
       // These calls alone may outrun the flushes and merges of tiny memtables.
