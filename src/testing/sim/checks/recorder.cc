@@ -254,10 +254,13 @@ void Recorder::CheckStamp(KeyId key, ValueId value, const wire::Stamp& at, Tick 
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   const Step step = steps.front();
   const size_t index = Begin(caller, std::move(steps));
-  if (caller.patience && std::ranges::any_of(history_.calls[index].steps, &Step::writes)) {
+  const std::vector<Step>& begun = history_.calls[index].steps;
+  // A step that only sets a time to live is a write to its owner, and so can be overtaken too.
+  const auto is_dated = [](const Step& one) { return one.writes() || one.ttl != 0ms; };
+  if (caller.patience && std::ranges::any_of(begun, is_dated))
     earliest_due_times_[index] = world_.now() + *caller.patience / 2;
+  if (caller.patience && std::ranges::any_of(begun, &Step::writes))
     world_.After(*caller.patience, [this, index] { GiveUp(index); });
-  }
   if (step.by_range) return EraseRange(caller, index);
   if (!plain) return Transact(caller, index);
   const std::string& key = history_.keys[step.key];
