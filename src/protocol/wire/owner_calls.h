@@ -611,8 +611,9 @@ struct OwnedRange {
   Fixed64 blocking_snapshot;  // The oldest, if it has so many that it refuses more; otherwise 0.
   // The silent last owner for which the take-over waits without limit; empty if there is none.
   Since<13, std::string, IfUnknown::kOmit> awaited_owner;
-  Since<14, log::Phase, IfUnknown::kOmit> phase;
-  Since<14, std::vector<StuckTransaction>, IfUnknown::kOmit> stuck_transactions;
+  // Without these braces GCC 12 crashes on a list that leaves the fields out.
+  Since<14, log::Phase, IfUnknown::kOmit> phase{};
+  Since<14, std::vector<StuckTransaction>, IfUnknown::kOmit> stuck_transactions{};
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
               differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner,
               phase, stuck_transactions)
