@@ -40,6 +40,22 @@ With them, and seven threads of 6,144:
 
 **Both aims are missed:** the sum is 14 µs, and the nodes take 5.4 CPU-seconds a million, not 4.
 
+## Held rates
+
+**None was held.** Each row is one run on three million keys. The last three are `benchmarks/held.py --acks disk --keys 3000000 --duration 60`, with the default pools of `weir local`, on another machine.
+Its host kept the cores waiting for 39 to 141 CPU-seconds in each run, where the earlier ones had under 7. So they do not show what an undisturbed machine holds.
+
+| Offered, writes/s | Files | Time, s | Write: median; worst, ms | Late | Refused | CPU-s per million | Disk bytes a byte and copy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,800,000, at 5e72831f; 1,189,000 were carried | In memory | 8 | 183; 951 | 12.5 million missed | 4.6 million | 7.3 | 2.09 |
+| 1,800,000, on nine ranges from the start and seven threads | In memory | 10 | 10.4; 56 | 204 | None | 5.5 | 1.73 |
+| 1,800,000, eight threads | In memory | 60 | 1,023; 1,483 | 77.9 million | 23.1 million | 6.3 | 1.50 |
+| 1,600,000, eight threads | In memory | 60 | 10.6; 702 | 8.3 million | 527,375 | 5.2 | 1.46 |
+| 600,000 | On its disk | 60 | 1,745; 6,032 | 16.6 million | 8.5 million | 10.0 | 1.63 |
+
+1.8 million is the closed loop's peak, so it has no slack. An overload also raises the cost of each write, and none of the runs that fell behind at that rate caught up.
+That disk took 591 MiB/s, which carries about 380,000 writes/s. A rate of 80% of that was not run.
+
 ## What is left
 
 | Part | Share of all busy samples | What would lower it |
