@@ -75,10 +75,12 @@ Keeping the flag through one more phase would not do, since a paused process can
 | --- | --- | --- | --- | --- | --- | --- |
 | 3 s | 2 million, 647 MiB | 150,000 | 3.0 s | 1.2, 2.6, 4.3 s | 0.3 s | 36 ms |
 | 3 s | The same | 300,000 | 5.0 s | 2.4, 3.7, 5.3 s | 0.5 s | 59 ms |
+| 2 s | The same | 300,000 | 5.8 s | 1.7, 2.7, 3.8 s | 0.4 s | 60 ms |
 
 The lag is the period, plus the time to save a period's changes and load them. All three shrink with the period, so points now come every two seconds. That costs half as many freezes and files again.
 
-A run with 30 million keys on that machine's one disk had not finished its base after 270 s, and was given up.
+These are scaled down: the aim was 10 GB, and both runs of that size were given up. With 30 million keys on that machine's one disk, the backup had not finished its base after 270 s.
+With 10 million values of 1,000 bytes in memory, the first load had not ended after 190 s, and we do not know which stage took the time. Whether a base of that size is slow or stalls is open.
 
 ## What the tests catch
 
