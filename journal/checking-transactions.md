@@ -36,7 +36,8 @@ Before holds reported locks, the owners' side alone failed 101 of 345 seeds, nea
 Two alarms were the checker's. It wanted a client's writes in order across its parties, but a write that waits behind its party's transaction may be passed on purpose.
 And it did not allow for a client that sheds its overdue writes behind one that was overtaken.
 
-One search gave up, in about 12,000 seeds, while it was still demanding that order.
+One search gave up in the first 12,000 seeds, while it was still demanding that order, and one in the next 13,334. In the second, a put and an erasure overlapped with two dozen writes to other keys.
+The search guessed their order wrongly, and a read showed that only after all those. It now looks ahead after each write, for a read of that key which nothing left can explain.
 
 ## Does it notice a broken rule?
 

@@ -265,6 +265,47 @@ class Search {
     });
   }
 
+  // Whether what the read reports can no longer come about. Otherwise a wrong guess about one key
+  // would show only after all orders of the calls on the others had been tried.
+  bool IsDoomed(const Part& reader, const Step& read, const State& state) const {
+    const auto fits = [&](ValueId value) {
+      return read.was_present == (value != kNoValue) &&
+             (read.report != Operation::Report::kValue || read.old_value == value);
+    };
+    const auto may_fit = [&](ValueId value) {
+      return fits(value) || (fits(kNoValue) && history_.deadlines.contains(value));
+    };
+    bool is_lost = !may_fit(state[places_[read.key]]);
+    for (size_t i = parts_[kHead].next; i != kHead && parts_[i].call->began < reader.call->ended;
+         i = parts_[i].next) {
+      for (const Step& step : parts_[i].steps) {
+        if (step.key != read.key || !step.writes() || &parts_[i] == &reader) continue;
+        if (may_fit(step.value)) return false;
+        is_lost = is_lost || (step.applied && parts_[i].call->ended < reader.call->began);
+      }
+    }
+    return is_lost;
+  }
+
+  // Of the part that has just been placed.
+  bool DoomsARead(const Part& placed, const State& state) const {
+    constexpr size_t kLookAheadCount = 64;
+    return std::ranges::any_of(placed.steps, [&](const Step& write) {
+      if (!write.writes() || IsTally(write.value)) return false;
+      size_t count = 0;
+      for (size_t i = parts_[kHead].next; i != kHead && ++count <= kLookAheadCount;
+           i = parts_[i].next) {
+        const Part& part = parts_[i];
+        const auto read = std::ranges::find(part.steps, write.key, &Step::key);
+        if (part.done() && read != part.steps.end() &&
+            read->report != Operation::Report::kNothing && IsDoomed(part, *read, state)) {
+          return true;
+        }
+      }
+      return false;
+    });
+  }
+
   bool ShutsOut(size_t index) const {
     for (size_t i = parts_[kHead].next; i != index; i = parts_[i].next) {
       if (parts_[i].call->MustPrecede(*parts_[index].call)) return true;
@@ -283,7 +324,7 @@ class Search {
     }
     removed.push_back(index);
     for (const size_t i : removed) Unlink(i);
-    if (Apply(part, state) && Extend(state)) return true;
+    if (Apply(part, state) && !DoomsARead(part, state) && Extend(state)) return true;
     std::for_each(removed.rbegin(), removed.rend(), [this](size_t i) { Relink(i); });
     return false;
   }
