@@ -83,8 +83,8 @@ rpc::Caller::CallId Messenger::Call::Send(rpc::Caller& caller, rpc::Sheddable /*
 }
 
 void Messenger::Call::OnAnswer(client::Link& /*link*/, Code code, std::string_view body) {
-  if (code != Code::kOk && !(prepares() && (rpc::IsFinal(code) || code == Code::kStaleNumber)))
-    return calls_.dispatcher.Retry(*this, code, body);
+  const bool is_refused = prepares() && (rpc::IsFinal(code) || code == Code::kStaleNumber);
+  if (code != Code::kOk && !is_refused) return calls_.dispatcher.Retry(*this, code, body);
   calls_.dispatcher.Finish(*this);
   End(code, body);
 }

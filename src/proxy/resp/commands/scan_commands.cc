@@ -99,9 +99,10 @@ void ReadFeed(const Call& call) {
   for (size_t i = 3; i < words.size(); i += Is(words[i], "withtimes") ? 1 : 2) {
     if (Is(words[i], "withtimes")) {
       read.with_times = true;
-    } else if (i + 1 == words.size()) {
-      return FailOption(call, words[i]);
-    } else if (Is(words[i], "block")) {
+      continue;
+    }
+    if (i + 1 == words.size()) return FailOption(call, words[i]);
+    if (Is(words[i], "block")) {
       if (!ParseNumber(words[i + 1], read.block_ms)) {
         return call.Fail("ERR BLOCK must be a whole number of milliseconds, 0 or more");
       }

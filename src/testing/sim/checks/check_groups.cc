@@ -481,6 +481,7 @@ absl::Status CheckGroups(const History& history) {
   WEIR_TRY(CheckOrigins(history));
   const std::vector<KeyId> sets = history.LinkedSets();
   std::vector<size_t> places;
+  places.reserve(sets.size());
   std::map<KeyId, Search> searches;
   for (KeyId key = 0; key < sets.size(); ++key) {
     places.push_back(searches.try_emplace(sets[key], history, places).first->second.AddKey(key));
