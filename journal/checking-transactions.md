@@ -77,3 +77,5 @@ No check notices if a client no longer holds its other parties' writes back afte
 It now follows what was built: each Prepare has a new id, and a home may give one intent up and keep the others. It also has splits, and former owners that still answer.
 It passes with up to 1.2 million states, and each of 18 removals fails. The usual cases take 45 s of one core.
 It cannot show the stalls and livelocks above, as it has no queues of waiters and no time.
+
+The look-ahead first knew only what reads report. With GCC the same seed then stuck at a `SET … unless` that had not applied, which tells its key's value just as well. It now counts such conditions too, and finds that seed's order in under a second.

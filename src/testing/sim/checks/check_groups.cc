@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <ranges>
 #include <set>
@@ -13,6 +14,7 @@
 #include "common/base/check.h"
 #include "common/base/hash.h"
 #include "common/base/keys.h"
+#include "common/base/lists.h"
 #include "testing/sim/checks/checker.h"
 #include "testing/sim/scenarios/tally.h"
 
@@ -111,8 +113,7 @@ class Search {
     return false;
   }
 
-  bool Allows(const Step& step, const State& state) const {
-    const ValueId value = state[places_[step.key]];
+  bool Allows(const Step& step, ValueId value, const State& state) const {
     switch (step.condition) {
       case Operation::Condition::kAlways:
         return true;
@@ -161,7 +162,7 @@ class Search {
         continue;
       }
       const ValueId old = state[places_[step.key]];
-      const bool allowed = Allows(step, state);
+      const bool allowed = Allows(step, old, state);
       const bool checks = step.kind == Operation::Kind::kCheck;
       const bool has_outcome = part.done() && (checks || !failed);
       if (has_outcome ? !Explains(step, old, allowed) : checks && !allowed) return false;
@@ -265,12 +266,22 @@ class Search {
     });
   }
 
-  // Whether what the read reports can no longer come about. Otherwise a wrong guess about one key
+  // Whether the step's outcome says that its condition held or failed by the key's value alone.
+  static bool TellsByCondition(const Part& part, const Step& step) {
+    using enum Operation::Condition;
+    const auto may_skip = [](const Step& one) { return one.kind == Operation::Kind::kIf; };
+    return Has(std::array{kAbsent, kPresent, kEquals, kNotEquals}, step.condition) &&
+           step.is_logged() && !part.call->failed() &&
+           std::none_of(part.steps.data(), &step, may_skip);
+  }
+
+  // Whether what the step tells can no longer come about. Otherwise a wrong guess about one key
   // would show only after all orders of the calls on the others had been tried.
   bool IsDoomed(const Part& reader, const Step& read, const State& state) const {
+    const bool is_told = TellsByCondition(reader, read);
+    if (!is_told && read.report == Operation::Report::kNothing) return false;
     const auto fits = [&](ValueId value) {
-      return read.was_present == (value != kNoValue) &&
-             (read.report != Operation::Report::kValue || read.old_value == value);
+      return Explains(read, value, is_told ? Allows(read, value, state) : read.applied);
     };
     const auto may_fit = [&](ValueId value) {
       return fits(value) || (fits(kNoValue) && history_.deadlines.contains(value));
@@ -297,10 +308,7 @@ class Search {
            i = parts_[i].next) {
         const Part& part = parts_[i];
         const auto read = std::ranges::find(part.steps, write.key, &Step::key);
-        if (part.done() && read != part.steps.end() &&
-            read->report != Operation::Report::kNothing && IsDoomed(part, *read, state)) {
-          return true;
-        }
+        if (part.done() && read != part.steps.end() && IsDoomed(part, *read, state)) return true;
       }
       return false;
     });
