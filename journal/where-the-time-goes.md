@@ -200,6 +200,10 @@ A typical write of the first run spent its 18 ms like this. The owner's figures 
 | The third copy, or a note | 1.7 |
 | The owner's next send | 0.9 |
 
+## 5e72831f and b6a687a0 in turn
+
+The questions: on the same machines and with no patch, what do the weights, the shared witnesses and the cheaper flushes gain? What do frozen nodes cost now, and what do proxies carry?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
