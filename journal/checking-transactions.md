@@ -38,6 +38,7 @@ And it did not allow for a client that sheds its overdue writes behind one that 
 
 One search gave up in the first 12,000 seeds, while it was still demanding that order, and one in the next 13,334. In the second, a put and an erasure overlapped with two dozen writes to other keys.
 The search guessed their order wrongly, and a read showed that only after all those. It now looks ahead after each write, for a read of that key which nothing left can explain.
+The look-ahead first knew only what reads report. With GCC the same seed then stuck at a `SET … unless` that had not applied, which tells its key's value just as well. It now counts such conditions too, and that seed passes in 3 s.
 
 ## Does it notice a broken rule?
 
@@ -77,5 +78,3 @@ No check notices if a client no longer holds its other parties' writes back afte
 It now follows what was built: each Prepare has a new id, and a home may give one intent up and keep the others. It also has splits, and former owners that still answer.
 It passes with up to 1.2 million states, and each of 18 removals fails. The usual cases take 45 s of one core.
 It cannot show the stalls and livelocks above, as it has no queues of waiters and no time.
-
-The look-ahead first knew only what reads report. With GCC the same seed then stuck at a `SET … unless` that had not applied, which tells its key's value just as well. It now counts such conditions too, and finds that seed's order in under a second.

@@ -60,7 +60,7 @@ A waiter now yields only in the order of grants, and asks with its true rank. Pa
 
 ## Speed
 
-`benchmarks/transfers.py`, on 12 cores of a busy machine: three compute nodes of one lane, three memory nodes, and the generator. It had 200,000 accounts in 12 ranges. Each is one run of 3 s. **The goals are for 32 cores, where it was not run.**
+`benchmarks/transfers.py`, on 12 cores of a busy machine: three compute nodes of one lane, three memory nodes, and the generator. It had 200,000 accounts in 12 ranges. Each is one run of 3 s.
 
 | Load | A second | Median and p99, ms |
 | --- | --- | --- |
@@ -79,6 +79,23 @@ The lanes were the limit, at 40 to 50 µs for each transfer. No function had ove
 - Locks are found by hash. An interval is searched for through all of them.
 
 Without transactions, callgrind counts 23,640 instructions in a compute node for a `SET` and a `GET`, against 23,430 in the commit before "Let owners carry out transactions across groups". That is 0.9% more, and 2.3% within the owner. It was not timed.
+
+### On 32 cores
+
+`benchmarks/transfers.py --seconds 4 --accounts 500000 --threads 6` ran once at 19ef8606, with 3 + 3 nodes, 24 ranges and 1,000 Redis connections. The books balanced in every run.
+The host was short of CPU: the runs waited for it for a quarter to over all of the time that they used. So the figures are low, by an unknown amount.
+
+| Load | C++ client: a second; p99, ms; failed | Redis protocol: the same |
+| --- | --- | --- |
+| Spread, at its peak | 57,391; 302; 0 | 12,519; failed; 12,023 |
+| All pay one account, likewise | 39,776; 264; 0 | **1,226**; failed; 173,425 |
+| All draw on one payer, likewise | 69,581; 298; 0 | **1,309**; failed; 47,408 |
+| Spread, 200,000 offered | **17,821**; failed; 569,982 | **3,718**; failed; 711,630 |
+| One account, 50,000 offered | 45,165; failed; 18,255 | 45,749; failed; 15,792 |
+| One payer, 50,000 offered | 49,824; 19; 0 | 49,304; 71; 441 |
+| Spread, 50,000 offered, with a compute node frozen every 2 s | 48,859; failed; 7,557 | 12,487; failed; 330,653 |
+
+**Only one of the goals is met, and past the peak the rate collapses.** A likely cause for the Redis protocol is that a write is refused as late only after it has taken its locks. That is not confirmed.
 
 ## A floor is two steps
 
