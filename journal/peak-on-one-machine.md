@@ -56,6 +56,13 @@ Its host kept the cores waiting for 39 to 141 CPU-seconds in each run, where the
 1.8 million is the closed loop's peak, so it has no slack. An overload also raises the cost of each write, and none of the runs that fell behind at that rate caught up.
 That disk took 591 MiB/s, which carries about 380,000 writes/s. A rate of 80% of that was not run.
 
+Three runs of `benchmarks/headline.py --keys 3000000 --seconds 4` in turn, on an idle machine and with the same script for both, show all changes together:
+
+| | 5e72831f | 1cc6ed38 |
+| --- | --- | --- |
+| C++ client: thousand writes/s; CPU-s per million | 1,502, 1,600, 1,551; 6.6, 6.0, 6.2 | 1,641, 1,709, 1,631; 5.8, 5.5, 5.7 |
+| Redis protocol | 807, 832, 819; 12.9, 12.1, 12.5 | 864, 874, 859; 11.7, 11.8, 11.4 |
+
 ## What is left
 
 | Part | Share of all busy samples | What would lower it |

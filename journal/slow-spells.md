@@ -37,6 +37,8 @@ So speed matters most, and the number of nodes next. Three designs then ran on r
 | And four may be empty, and the balance is coarse while lanes lose ranges | "Stop refining the balance while lanes keep losing ranges" (edfdb310) | 5.5 | 11.1, 10.0 | 7 | Nine machines were slow. Emptying four put a quarter more on the other five, which then had most late writes. Nine others had room to spare. |
 | **A weight for each node (chosen)** | "Give each compute node a weight by its round trips" (9b4e83cf) | 35; 54 | 41, 30; 36, 28 | 8 | Nearly all machines were starved. See below. |
 
+Later, on hosts that were mostly well, the final rule ran [in turn with the first](where-the-time-goes.md#5e72831f-and-b6a687a0-in-turn), beside other changes. It missed 1.3%, 1.4% and 0.9%, against 2.2%, 2.1% and 3.2%.
+
 The exchange kept a node's ranges together, so that no node gained links to memory nodes. Weights give that up. But links had grown from 6 to between 8 and 21 under every design, and a node with 20 had round trips only about 1 ms longer than one with 8.
 Weights also need no count of empty nodes, no choice of a spare and no times of return.
 

@@ -204,11 +204,35 @@ A typical write of the first run spent its 18 ms like this. The owner's figures 
 
 The questions: on the same machines and with no patch, what do the weights, the shared witnesses and the cheaper flushes gain? What do frozen nodes cost now, and what do proxies carry?
 
+Both were built with Clang, and ran on one cluster of older processors, in the order of the rows. Each was timed for 60 s, and the last two for 30 and 25. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%; worst, ms | Lookup: median; slowest 1%, ms | Missed | Refused | CPU: compute; memory, µs | Moves; take-overs a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The model | 11 | 17; 173; 592 | 17; 174 | 6.0% | | 4.3 in all | |
+| b6a687a0 | 28 | 20.7; 53; 296 | 18.9; 51 | **1.3%** | None | 9.1; 14.3 | 3.0; 1.1 |
+| The model | | 16; 48; 234 | 16; 114 | 0.9% | | | |
+| 5e72831f | 33 | 20.7; 69; 405 | 19.1; 67 | 2.2% | None | 10.5; 16.8 | 6.1; 0.9 |
+| b6a687a0 | 33 | 19.9; 56; 561 | 18.1; 53 | **1.4%** | None | 9.2; 14.0 | 2.7; 0.8 |
+| The model | | 16; 34; 217 | 16; 114 | 0.5% | | | |
+| 5e72831f | 37 | 20.5; 61; 363 | 18.9; 55 | 2.1% | None | 10.5; 17.0 | 2.2; 0.9 |
+| b6a687a0 | 29 | 18.4; 49; 321 | 17.3; 48 | **0.9%** | None | 9.0; 14.3 | 4.3; 2.3 |
+| The model | | 14; 32; 190 | 14; 99 | 0.5% | | | |
+| 5e72831f | 27 | 21.0; 96; 576 | 19.7; 92 | 3.2% | None | 10.5; 16.8 | 5.9; 0.8 |
+| b6a687a0, with a compute and a memory node frozen half-way | 25 | 18.9; 48; 333 | 17.6; 47 | **0.9%** | None | 8.4; 13.9 | 4.4; 1.5 |
+| The model | | 15; 69; 271 | 15; 123 | 1.8% | | | |
+| b6a687a0 through proxies, with deep pipelines | 21 | 74; refused; 869 | 73; refused | **86%**; 1.64M a second were carried | 4.5% | 14.1; 18.0 | 5.5; 0.4 |
+
+**The changes together halve the late writes, and save a seventh of the CPU.** These runs do not say what each gains. Against the mean of the model's runs before and after, the first run and the frozen one are better, and the other two miss twice as many.
+
+In the last run without a fault, the hosts took away 0.15 / 0.7 / 0.9 cores of the compute machines. A lane computed or sent for 0.39 / 0.45 / 0.46 of the time, and waited for a core for 0.02. The tunnel's one thread took 0.61 / 0.65 / 0.66.
+A memory node's threads took about 0.6 of its four cores. So the machines mostly wait, for packets and for each other's periods.
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
 | --- | --- |
-| The median is 1.5 times the model's. | A request waits 0.8 ms to be read and about 2 ms to be sent at each crossing of the owner. A write also waits for the third copy, where the model takes two. |
-| A starved compute machine makes its ranges' writes late, and the planner relieves few such machines. | On slow hosts eight owners had 17% to 54% of their writes late, and refused some for their `backlog`. |
-| CPU is five times the limit. | A memory node has about 7,000 wake-ups a second. A store that holds only ten seconds of its writes also flushes every replica about once a second. |
-| Proxies carry the load, but not in time. | Deep pipelines had a median of 55 ms. A batch of 12 commands took 37 to 66 ms, so no pool has carried the load. A proxy's frames held under four items. |
+| On these machines nothing holds 50 ms. | The model missed between 0.5% and 41% in every run, and its worst write never took under 190 ms on these six clusters. |
+| The median is 1.3 times the model's. | The third copy costs 2.7 ms and a fifth to a third of the late writes. Each crossing of the owner costs 2 ms. Shorter periods give it back in packets. |
+| A machine that turns slow makes writes late for a second or two. Where most are starved, Weir refuses writes, and can miss more than the model. | 54% against 32%, with 1.3% refused. |
+| CPU is five times the limit. | A memory node has over 6,000 wake-ups a second, and about half of its time is the kernel's. No function of a lane has 4%. |
+| Proxies do not carry the load in time. | A deep pipeline waits for the slowest of twenty owners, and for every move. Its median was 74 ms. |
