@@ -475,9 +475,7 @@ wire::ReplicaSummary Replica::Summary() {
   wire::Credence credence = credence_;
   credence.Narrow(contents_->state().range.bounds);
   const bool changes = logged.range != contents_->state().range;
-  // However well it compresses, a range must split before its merges take too long.
-  const uint64_t bytes = stats.active_bytes + stats.immutable_bytes +
-                         std::max(stats.file_bytes, stats.unpacked_bytes / 4);
+  const uint64_t bytes = stats.active_bytes + stats.immutable_bytes + stats.file_bytes;
   return {
       .route = {contents_->state().range, promised_, holder_},
       .standing = standing(),

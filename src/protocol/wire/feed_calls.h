@@ -111,8 +111,7 @@ struct ReadFeed {
     // Of the record before `next`, if that was just read. Only owners know whose log a stream is,
     // so a memory node may leave it to them to mark `next`.
     Fixed64 checksum;
-    Since<14, bool, IfUnknown::kOmit> at_link;  // It has stopped for that.
-    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum, at_link)
+    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum)
   };
 
   Bounds interval;  // Not empty.
@@ -125,11 +124,7 @@ struct ReadFeed {
   uint64_t size_wanted = 0;
   // Where the reader will stop, in this stream or in one that it leads to.
   std::optional<FeedPlace> until;
-  // It stops before the first trace of a transaction across groups among its keys.
-  Since<14, bool, IfUnknown::kOmit> stops_at_link;
-  Since<14, bool, IfUnknown::kOmit> wants_times;
-  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, stops_at_link,
-              wants_times)
+  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until)
 
   // Checks the marks that are given for the place `from`, and returns the one to go on with, or 0
   // if there is none. Nothing if one does not fit.
@@ -141,7 +136,7 @@ struct ReadFeed {
 };
 
 struct FeedEntry {
-  Change change;  // Without `ends_transaction`. Only a first one has `written_at_ms`, if wanted.
+  Change change;  // Without `ends_transaction`.
   // Only for a transaction's first change: its place, with the position counted from the call's.
   bool is_first = false;
   uint64_t offset = 0;
@@ -192,9 +187,7 @@ struct ListLogFiles {
   };
 
   uint64_t after = 0;  // The `last` of the page before.
-  // The extents may then be any that have the same positions as the files, and so far fewer.
-  Since<14, bool, IfUnknown::kOmit> merged;
-  WEIR_FIELDS(after, merged)
+  WEIR_FIELDS(after)
 };
 
 // Has the node copy a peer's file. kExpired if that is gone, and kTooLarge if there is no room.

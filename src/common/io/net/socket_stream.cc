@@ -9,7 +9,6 @@
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
-#include "common/base/copy.h"
 #include "common/base/counter.h"
 #include "common/base/histogram.h"
 
@@ -296,7 +295,7 @@ void SocketStream::Read() {
     NoteUse(remainder_.size());
     return OfferRemainder();
   }
-  CopyBytes(remainder_.view(), shared.data());
+  std::copy_n(remainder_.data(), held, shared.data());
   remainder_.Clear();
   Offer({shared.data(), held + count});
 }
