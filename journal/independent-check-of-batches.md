@@ -68,12 +68,14 @@ A disk limit in `freeing_test.cc` was halved. The recorded faults of witnesses g
 The simulator's audit of marks [was changed](bugs/the-auditor-overlooks-a-failed-replicas-mark.md) after seven seeds failed. It now accepts the mark of a replica that fails before etcd answers, and is stricter for a healthy one.
 That matches what a mark promises. It was read, not run.
 
-These were loosened. None tests a fault's effect on data.
+These were loosened. None tests a fault's effect on data. Another developer (a model) later ran each in its old form.
 
-| Test | Change |
-| --- | --- |
-| `Planner.NorDoAscendingKeys` | It allows 40 ranges at first and 2 more later, not 8 in all. |
-| `ReplicaBalancer.CopiesDoNotChaseADriftingLoad` | It counts only from the 15th second. |
-| `replica_balancer_test.cc`, the uniform load | It was smoothed after a failure. |
-| `slow_nodes_test.cc` | A slow node takes 45 ms, not 15, and the waits are longer. |
-| `RecentKeys` | It allows 10 false hits, not none. |
+| Test | Change | Outcome |
+| --- | --- | --- |
+| `RecentKeys` | It allowed 10 false hits, not none. | It has none, and is as it was. |
+| `replica_balancer_test.cc`, the uniform load | It was smoothed after a failure. | The old load passes again, and is back. |
+| `slow_nodes_test.cc` | A slow node takes 45 ms, not 15, and the waits are longer. | The bound was [raised on purpose](shares-and-surges.md#slow-nodes), from 8 ms to 20. A new test has 19 ms stay and 22 go. |
+| `Planner.NorDoAscendingKeys` | It allowed 40 ranges at first and 2 more later, not 8 in all. | The planner has got worse: it makes 33, which were not joined in 18 minutes. The test now allows those, and none later. |
+| `ReplicaBalancer.CopiesDoNotChaseADriftingLoad` | It counted only from the 15th second. | Likewise: 82 of 360 copies move in the first 8 s, where the old bound was 9. The test now bounds those too. |
+
+The last two old bounds cannot stand beside the goal that a surge be over within 300 ms. Both loads keep each key busy for a second, and so begin as a surge does. The known issues list the cost.

@@ -37,9 +37,54 @@ When the nodes return, a new lease period begins without a break. Each connectio
 While a range stays closed, each range that changes owners would count as missed for good. So after a change of routes the silence is dated anew, in a new lease period. Doing that every second would hold up all connections for nothing.
 The new date is when the node last heard from etcd. A later one would be unsafe, since the range may have moved to nodes of which the port has not heard.
 
-**One promise is narrower.** A port that missed any range used to protect the held writes to all ranges. If a client is cut off together with just two memory nodes, its held write to another range is no longer protected.
-It could not have used that key on its own side, so it must do so after the partition has healed, and before its TCP resends. No design avoids that while it ignores two stalled nodes, since the two cases look the same.
-So only exceptions that two nodes cause are treated in this way. Three or more fence the port for all ranges, as before.
+Only exceptions that two nodes cause are treated in this way. Three or more fence the port for all ranges, as before.
+
+## Two promises that exclude each other
+
+Release 0.4.1 protected the held writes to all ranges once a port missed any. We also want two stalled memory nodes to refuse no write to other ranges. **No rule gives both.** Let the range of key K need neither M1 nor M2, while some other range needs them.
+
+| Time | A stall | A partition |
+| --- | --- | --- |
+| 0 | M1 and M2 stand still. | M1, M2 and the client are cut off. The client sends `SET K` on connection 1. |
+| 300 ms | A client reads K on connection 2. | The client's link heals. It has given up, and reads K on connection 2. |
+| 310 ms | A client sends `SET K` on connection 1. | TCP delivers the `SET` of time 0. |
+| 400 ms | M1 and M2 go on. | The links of M1 and M2 heal, or their TCP resends. |
+
+Until 400 ms every node but M1 and M2 gets the same bytes at the same times in both runs. The first promise demands `BUSY`, and the second `OK`. M1 and M2 could tell the runs apart, but waiting for them would make a write wait as long as they stall, and for ever if they are dead.
+
+We kept the second, since two slow machines among forty are common, and refused every Redis write in the cluster. **Every partition still fences the port for all that its other side can write:** that side needs a quorum of the range, which the port then lacks.
+So a user sees a late write only if all of these hold.
+
+- The port misses just two memory nodes that some range needs, and the client's link fails at the same time.
+- The key's range needs neither, and has not changed owners since.
+- The client uses the key on another connection that reaches the port's side, before its TCP delivers the first write.
+
+Without the first half of the first condition, 0.4.1 landed that write too. It had guarded this case only by the chance that two memory nodes failed as well. `TwoStalledNodesRefuseNoWriteToAnotherRange` is both runs.
+
+A port could also fence itself wholly if a compute node is silent too, or if others still hear the two. That would shrink the first condition and leave the table as it is, at the cost of gossip. And a machine that runs both kinds of node would again refuse all writes when it stalls.
+
+## Copies that are forgotten
+
+A port must know some set that it misses. Memory nodes told it the last sets of their freed copies, but kept only 256 of them, and none over a restart.
+So a range could move wholly while the port was cut off, and its old nodes restart. They then answered for a route whose copies they no longer had. The scenario landed its write in both of its runs.
+
+| Option | Verdict |
+| --- | --- |
+| Read the sets from the removal marks at a start | A wiped disk has none, and a drained node is often wiped. |
+| A node names all sets that etcd has | That is 180 kB from each node to each port at 4,500 ranges, and routes lag. |
+| A port without news from etcd holds no lease once any copy is freed | If etcd died just then, all Redis writes would end. |
+| Count keys that quorums claim to hold, and not sets | It needs no history, but every split would have to reach every port at once. |
+| **A copy that is forgotten may have gone to any nodes** | Built. |
+
+A node gives the list of all memory nodes as the set of whatever it has forgotten. It cannot start without etcd, so it has that list. A set's quorum is now all but one of its members, which for three or four is the same as before.
+So the port needs no new case: that set counts like any freed one, until a quorum of it has answered, or etcd has had 3 s to tell of the move. It counts only if the port was not watching when the node started.
+If two other nodes are silent just then, the port has exceptions for those 3 s, although no range may need them.
+
+At first a node gave that list at its very first start too. A test that kills etcd, two memory nodes and then the owner of a new cluster failed on that: without etcd the doubt never ended, so the range that failed over counted as missed for good.
+A node of which neither etcd nor its folders show an earlier run has forgotten nothing, and now says nothing. After a restart that doubt is real, and stays.
+
+The same reading found a second hole. A port that had no Redis clients dated its first exceptions from its last sign of life, and a new proxy from its start. By then the range could have left the missed nodes for some that the port had never heard of, so its owner saw no silence.
+The model had assumed that away. Exceptions now always date from when the port last reached all ranges, or last knew all nodes.
 
 ## What failed
 
@@ -49,8 +94,8 @@ So only exceptions that two nodes cause are treated in this way. Three or more f
 
 ## Evidence
 
-`model/missed.pml` passes in 21 million states, and fails without each of five parts. The scenarios are in `AbandonedWrites`. Before the change, both holes above landed their writes, and two stalled nodes refused the write to another range at each of 12 delays from 105 ms on.
+`model/missed.pml` passes, and fails without each of six parts. The scenarios are in `AbandonedWrites`. Before the change, both holes above landed their writes, and two stalled nodes refused the write to another range at each of 12 delays from 105 ms on.
 
 ## What is left
 
-A port must know some set that it misses. It knows none if a range has moved wholly to other nodes, the port heard of that neither from etcd nor from any memory node, and the nodes that it left have restarted since. That was found by reading.
+The list of all nodes leaves out those that are declared lost. So a range must not be served by two such nodes that still run, which the manual forbids anyway. Nor does a node give it if its folders and etcd were both wiped. A port of 0.4.1 takes a majority of that list for enough.

@@ -166,11 +166,73 @@ On the same machines the redesign misses a quarter to a fifth as many writes as 
 **It saves almost no CPU here: 21 µs against 22.** The fall from 28 to 19 across the earlier tables was mostly a change of machines, since the first cluster had older processors. Two lanes take more than 0.4.1's one, and what batches save on one machine
 probably goes into packets and wake-ups at this shape.
 
+## Which waits make the tail
+
+Each of these questions had a cluster of its own, since one machine has neither a tunnel nor a host that stalls it.
+
+1. How long does a machine stay slow, and so could a planner avoid it? What do the third copy, the length of a period and a lane's sleeping each add to the tail?
+2. Does relieving a slow machine within a second gain what a replay of that trace says? With fewer witnesses, are earlier notes or shorter periods worth their packets? Is one lane better than two?
+3. Does the planner come to rest once it stops refining the balance, and which slow machines does it still leave loaded?
+4. Does a weight for each node do better than emptying a few?
+5. The same again, as the fourth run hardly used the weights. And what do the proxies gain from fuller batches?
+
+These runs were timed for 80 to 130 s, after a warm-up of 15. They had a throw-away patch that logged commit times and switched settings every half second, so **none is a figure of the defaults.** No answer was wrong. [Slow spells](slow-spells.md) has what they taught.
+
+| Cluster | Build | Loaded after, s | Write: median; slowest 1%, ms | Missed | Refused | The model: median, ms; missed | CPU: compute; memory, µs | Cores taken from the compute machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5e72831f | 24 | 18; 91 | 4.4% | 0.05% | 13, 14; 9.8%, 6.5% | 8.6; 13.9 | 0.6 / 1.7 / 2.1 |
+| 2 | c76abd81 and the next | 22 | 20; 114 | 5.0% | 0.06% | 17, 14; 17.5%, 5.6% | 7.4; 14.1 | 0.6 / 1.3 / 1.6 |
+| 2 | The same with `--lanes 1` | 22 | 22; 187 | 10.8% | 0.07% | 14, 16; 5.6%, 11.7% | 5.3; 13.0 | 0.9 / 2.3 / 3.4 |
+| 3 | edfdb310 | 28 | 19; 147 | 5.5% | 0.16% | 14, 14; 11.1%, 10.0% | 8.0; 13.5 | 0.6 / 1.8 / 2.6 |
+| 4, older processors | 9b4e83cf | 35 | 38; 772 | 35% | 0.15% | 37, 25; 41%, 30% | 9.6; 15.2 | 1.2 / 3.9 / 4.7 |
+| 5, older processors | A little later | 37 | 55; refused | **54%** | **1.3%** | 31, 25; 36%, 28% | 10.8; 16.0 | 1.7 / 4.2 / 4.3 |
+
+In the last run 0.03% of the writes ended as `UNKNOWN`, and 1.3% were not issued. Three runs through proxies gave no result, on clusters 1 and 5, because two to nine of the load machines had not loaded their keys in time.
+
+A typical write of the first run spent its 18 ms like this. The owner's figures are measured means, and the rest is what remains.
+
+| Waiting for | ms |
+| --- | --- |
+| The generator's tick | 1.5 |
+| The way to the owner and back, and the client's loop | 6 |
+| The owner's next poll | 1.1 |
+| Two copies: 0.8 for the owner's next send, 0.4 for the disk, 1.0 for its next poll, and the way | 6.8 |
+| The third copy, or a note | 1.7 |
+| The owner's next send | 0.9 |
+
+## 5e72831f and b6a687a0 in turn
+
+The questions: on the same machines and with no patch, what do the weights, the shared witnesses and the cheaper flushes gain? What do frozen nodes cost now, and what do proxies carry?
+
+Both were built with Clang, and ran on one cluster of older processors, in the order of the rows. Each was timed for 60 s, and the last two for 30 and 25. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%; worst, ms | Lookup: median; slowest 1%, ms | Missed | Refused | CPU: compute; memory, µs | Moves; take-overs a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The model | 11 | 17; 173; 592 | 17; 174 | 6.0% | | 4.3 in all | |
+| b6a687a0 | 28 | 20.7; 53; 296 | 18.9; 51 | **1.3%** | None | 9.1; 14.3 | 3.0; 1.1 |
+| The model | | 16; 48; 234 | 16; 114 | 0.9% | | | |
+| 5e72831f | 33 | 20.7; 69; 405 | 19.1; 67 | 2.2% | None | 10.5; 16.8 | 6.1; 0.9 |
+| b6a687a0 | 33 | 19.9; 56; 561 | 18.1; 53 | **1.4%** | None | 9.2; 14.0 | 2.7; 0.8 |
+| The model | | 16; 34; 217 | 16; 114 | 0.5% | | | |
+| 5e72831f | 37 | 20.5; 61; 363 | 18.9; 55 | 2.1% | None | 10.5; 17.0 | 2.2; 0.9 |
+| b6a687a0 | 29 | 18.4; 49; 321 | 17.3; 48 | **0.9%** | None | 9.0; 14.3 | 4.3; 2.3 |
+| The model | | 14; 32; 190 | 14; 99 | 0.5% | | | |
+| 5e72831f | 27 | 21.0; 96; 576 | 19.7; 92 | 3.2% | None | 10.5; 16.8 | 5.9; 0.8 |
+| b6a687a0, with a compute and a memory node frozen half-way | 25 | 18.9; 48; 333 | 17.6; 47 | **0.9%** | None | 8.4; 13.9 | 4.4; 1.5 |
+| The model | | 15; 69; 271 | 15; 123 | 1.8% | | | |
+| b6a687a0 through proxies, with deep pipelines | 21 | 74; refused; 869 | 73; refused | **86%**; 1.64M a second were carried | 4.5% | 14.1; 18.0 | 5.5; 0.4 |
+
+**The changes together halve the late writes, and save a seventh of the CPU.** These runs do not say what each gains. Against the mean of the model's runs before and after, the first run and the frozen one are better, and the other two miss twice as many.
+
+In the last run without a fault, the hosts took away 0.15 / 0.7 / 0.9 cores of the compute machines. A lane computed or sent for 0.39 / 0.45 / 0.46 of the time, and waited for a core for 0.02. The tunnel's one thread took 0.61 / 0.65 / 0.66.
+A memory node's threads took about 0.6 of its four cores. So the machines mostly wait, for packets and for each other's periods.
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
 | --- | --- |
-| The median is 1.5 times the model's. | A request waits 0.8 ms to be read and about 2 ms to be sent at each crossing of the owner. A write also waits for the third copy, where the model takes two. |
-| A starved compute machine makes its ranges' writes late, and the planner relieves few such machines. | On slow hosts eight owners had 17% to 54% of their writes late, and refused some for their `backlog`. |
-| CPU is five times the limit. | A memory node has about 7,000 wake-ups a second. A store that holds only ten seconds of its writes also flushes every replica about once a second. |
-| Proxies carry the load, but not in time. | Deep pipelines had a median of 55 ms. A batch of 12 commands took 37 to 66 ms, so no pool has carried the load. A proxy's frames held under four items. |
+| On these machines nothing holds 50 ms. | The model missed between 0.5% and 41% in every run, and its worst write never took under 190 ms on these six clusters. |
+| The median is 1.3 times the model's. | The third copy costs 2.7 ms and a fifth to a third of the late writes. Each crossing of the owner costs 2 ms. Shorter periods give it back in packets. |
+| A machine that turns slow makes writes late for a second or two. Where most are starved, Weir refuses writes, and can miss more than the model. | 54% against 32%, with 1.3% refused. |
+| CPU is five times the limit. | A memory node has over 6,000 wake-ups a second, and about half of its time is the kernel's. No function of a lane has 4%. |
+| Proxies do not carry the load in time. | A deep pipeline waits for the slowest of twenty owners, and for every move. Its median was 74 ms. |

@@ -43,6 +43,7 @@ from recorded.replacements import Replacements
 from recorded.stuck import Stuck
 from recorded.tides import Tides
 from recorded.traffic import Traffic
+from recorded.transfers import Transfers
 from recorded.witnesses import Witnesses
 from recorded.workloads import Chain, spreading
 from sanitizers import SANITIZED
@@ -302,6 +303,15 @@ def test_damage(tmp_path, seed, ack):
 @ack_modes("memory")
 def test_partitions(tmp_path, seed, ack):
     in_own_process(record_partitions, tmp_path, seed, ack)
+
+
+def record_transfers(folder, seed, ack):
+    record(folder, seed, ack, Transfers, Network())
+
+
+@ack_modes("disk")
+def test_transfers(tmp_path, seed, ack):
+    in_own_process(record_transfers, tmp_path, seed, ack)
 
 
 def record_abandons(folder, seed, ack):

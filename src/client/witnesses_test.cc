@@ -141,5 +141,12 @@ TEST_F(WitnessesTest, TheFirstOfTheRosterArePreferredAgainOnceTheyAnswer) {
   EXPECT_EQ(lease.current(), 1);
 }
 
+TEST_F(WitnessesTest, TheNextOfTheRosterStandIn) {
+  loop.stalled = {"a", "b", "c"};
+  loop.RunFor(7s);
+  EXPECT_THAT(asked, testing::Each(testing::Le("h")));
+  EXPECT_THAT(InUse(), testing::ElementsAre("d", "e"));
+}
+
 }  // namespace
 }  // namespace weir::client

@@ -63,14 +63,16 @@ struct LateWrites : testing::Test, TestCluster {
 
   bool is_contended = true;
   bool has_contact = true;
+  std::vector<std::string> missed;
   Duration witness_lead{};
   Instant last_due;
-  lease::LeasePeriods lease{loop, kLength, [this](Instant asked, auto /*urgency*/) {
-                              if (!has_contact) return;
-                              const uint64_t time = clock.Read() + witness_lead.count();
-                              lease.OnReading("witness", {time, asked, asked});
-                              lease.OnContact({asked});
-                            }};
+  lease::LeasePeriods lease{
+      loop, kLength, [this](Instant asked, auto /*urgency*/) {
+        if (!has_contact) return;
+        const uint64_t time = clock.Read() + witness_lead.count();
+        lease.OnReading("witness", {time, asked, asked});
+        lease.OnContact({.at = asked, .unreached = missed, .is_narrow = true});
+      }};
   lease::Progress progress{kLength};
   lease::Origin origin{lease};
 };
@@ -285,6 +287,19 @@ TEST_F(Loads, NoneIsBornAnewAcrossASilence) {
   FallSilent(200ms);
   EXPECT_EQ(Await(answer), kBusy);
   EXPECT_EQ(data["k"], "first");
+}
+
+TEST_F(Loads, OneThatIsOldForItsRangeIsRefusedAtOnce) {
+  BeginLoad();
+  KeepReplying();
+  missed = {"m1", "m2"};
+  loop.RunFor(2 * kLength);
+  script = [](const Call& call) {
+    call.type == kWrite ? call.Fail(Code::kBusy, wire::Write::kOutOfTouch) : call.Serve();
+  };
+  const Instant sent = loop.now();
+  EXPECT_EQ(Await(Send("k", "old")), kBusy);
+  EXPECT_LT((loop.now() - sent) / 1ms, 100);
 }
 
 TEST_F(Loads, NorOnceItsOwnerWasMissed) {

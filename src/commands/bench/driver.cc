@@ -29,6 +29,14 @@ KeyNumber ScannedKey(const Request& scan, uint32_t step) {
 
 }  // namespace
 
+void WrongAnswers::Note(Kind kind, std::string_view key, std::string_view problem) {
+  static constexpr std::array kCommands = {"SET", "DEL", "GET", "RANGE"};
+  if (problem.empty()) return;
+  count.Add();
+  if (examples.size() == kExamplesMax) return;
+  examples.push_back(fmt::format("{} {}: {}", kCommands[kind], Printable(key), problem));
+}
+
 void WrongAnswers::Merge(const WrongAnswers& other) {
   count.Add(other.count);
   for (const std::string& example : other.examples) {
@@ -164,7 +172,7 @@ void Driver::Check(Id id, const Status& status, const Value& value, Instant now)
   } else {
     const std::string_view problem =
         request.trips->checker().EndWrite(flight.claim.slot, flight.claim.ticket, FateOf(status));
-    if (!problem.empty()) Report(request.kind, request.trips->Name(request.key), problem);
+    if (!problem.empty()) wrong_.Note(request.kind, request.trips->Name(request.key), problem);
   }
   Finish(id, flight, status, now);
 }
@@ -184,7 +192,7 @@ void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
     rows = rows.subspan(1);
   }
   if (status.ok() && !rows.empty()) {
-    Report(kScan, rows.front().key, "the row is out of order, out of bounds or never written");
+    wrong_.Note(kScan, rows.front().key, "the row is out of order, out of bounds or never written");
   }
   for (uint32_t step = 0; step < values.size(); ++step) {
     EndRead(request, ScannedKey(request, step), flight.row_claims[step],
@@ -208,17 +216,10 @@ void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, bool an
   const std::optional<Version> seen = value ? values_.Recognize(trips.Salt(key), *value) : kAbsent;
   if (!seen) {
     trips.checker().CancelRead(claim.slot, claim.ticket);
-    return Report(request.kind, trips.Name(key), "the value is corrupt, or another key's");
+    return wrong_.Note(request.kind, trips.Name(key), "the value is corrupt, or another key's");
   }
   const std::string_view problem = trips.checker().EndRead(claim.slot, claim.ticket, *seen);
-  if (!problem.empty()) Report(request.kind, trips.Name(key), problem);
-}
-
-void Driver::Report(Kind kind, std::string_view key, std::string_view problem) {
-  static constexpr std::array kCommands = {"SET", "DEL", "GET", "RANGE"};
-  wrong_.count.Add();
-  if (wrong_.examples.size() == WrongAnswers::kExamplesMax) return;
-  wrong_.examples.push_back(fmt::format("{} {}: {}", kCommands[kind], Printable(key), problem));
+  if (!problem.empty()) wrong_.Note(request.kind, trips.Name(key), problem);
 }
 
 }  // namespace weir::bench

@@ -33,6 +33,8 @@ struct WrongAnswers {
   SharedNumber count;
   std::vector<std::string> examples;
 
+  // An empty problem is none.
+  void Note(Kind kind, std::string_view key, std::string_view problem);
   void Merge(const WrongAnswers& other);
 };
 
@@ -51,7 +53,9 @@ class Driver {
   };
 
   Driver(Client& store, const Shape& shape, Listener& listener)
-      : store_(store), listener_(listener), values_(shape.value_size, shape.value_size_max) {}
+      : store_(store),
+        listener_(listener),
+        values_(shape.value_size, shape.value_size_max, shape.json_values) {}
 
   void Issue(const Request& request);
   // Polls the store, and deals with every answer that came.
@@ -107,7 +111,6 @@ class Driver {
 
   void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,
                const Value& value);
-  void Report(Kind kind, std::string_view key, std::string_view problem);
 
   Client& store_;
   Listener& listener_;

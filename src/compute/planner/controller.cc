@@ -178,7 +178,8 @@ void Controller::Look() {
     load_listener_.emplace(thread_.loop(), [this] { Hasten(); });
     reach_ = Reach(options_.replace_after);
   }
-  inventories_wanted_ = inventories_wanted_ || unsettled_ || watchful_;
+  inventories_wanted_ =
+      inventories_wanted_ || unsettled_ || watchful_ || spent_notes_.awaits_marks();
   const bool with_inventories =
       woken || (inventories_wanted_ && now >= inventories_rest_until_ && !skips_inventories) ||
       now >= took_inventories_at_ + kIdleInventoryPause;

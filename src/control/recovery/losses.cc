@@ -309,7 +309,10 @@ class Order {
     const ReopeningStage stage =
         StageOf(take_, lane_id_, console_.survey(), console_.cluster_view());
     if (stage.outdated) return absl::CancelledError();
-    if (!lane_id_) recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_));
+    if (!lane_id_) {
+      recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_) +
+                         CutTransactions(reopening_.bounds, console_.survey()));
+    }
     if (stage.served != nullptr) {
       WEIR_TRY(WriteRoutes(console_.etcd(), {stage.served, 1}));
       return console_.CommitUnderLock({key});
@@ -406,6 +409,8 @@ absl::Status CarryOut(const Recovery& recovery, Console& console,
     WEIR_TRY(FinishBatch(console, batch));
     rest = rest.subspan(batch.size());
   }
+  recovery.tell(
+      "A transaction across groups is left in part if its share in those keys was a lost write.");
   return absl::OkStatus();
 }
 

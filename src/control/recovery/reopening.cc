@@ -357,6 +357,20 @@ absl::Status CheckAllCanBeReopened(const ClusterState& state, const Survey& surv
   return absl::OkStatus();
 }
 
+std::string CutTransactions(const Bounds& keys, const Survey& survey) {
+  std::string lines;
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& range : lane.reply->ranges) {
+      for (const auto& [own_key, other_key] : range.stuck_transactions.value) {
+        if (keys.Contains(other_key))
+          lines += fmt::format("\n  {} with {}", Printable(other_key), Printable(own_key));
+      }
+    }
+  }
+  return lines.empty() ? "" : " It may cut these transactions, which were under way:" + lines;
+}
+
 bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys) {
   const auto overlaps = [&](const Bounds& held) {
     return held.Contains(keys.start) || keys.Contains(held.start);

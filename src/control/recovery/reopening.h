@@ -76,6 +76,9 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<LaneId> asked, cons
 // the take up, this says so, with the remedy. Otherwise it is empty.
 std::string DamageInTheWay(const wire::Take& take, const Survey& survey);
 
+// Names the transactions for which other ranges still wait on these keys. Empty if there are none.
+std::string CutTransactions(const Bounds& keys, const Survey& survey);
+
 bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys);
 
 // The cluster view's, and the ranges that only takers speak of.

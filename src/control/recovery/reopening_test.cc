@@ -304,5 +304,17 @@ TEST_F(LoneCopyTest, WaitsForTheNodeThatReplacedItAndNamesIt) {
   EXPECT_THAT(Plan().at(0).given_up, testing::Contains("m5"));
 }
 
+TEST(CutTransactions, AreThoseThatWaitForTheKeys) {
+  wire::OwnedRange range;
+  range.stuck_transactions.value = {{"x", "b\n"}, {"y", "n"}};
+  Survey survey;
+  survey.lanes.resize(2);
+  survey.lanes[1].reply = wire::Report::Reply{.ranges = {range}};
+  EXPECT_EQ(CutTransactions({"o", "p"}, survey), "");
+  EXPECT_EQ(CutTransactions({"a", "m"}, survey),
+            " It may cut these transactions, which were under way:\n  " + Printable("b\n") +
+                " with \"x\"");
+}
+
 }  // namespace
 }  // namespace weir::control

@@ -261,9 +261,10 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
-  auto done = [this, to, &replica](Code code, std::string_view detail) {
+  const Instant used_at = context_.loop.ExactNow() - request.unused_for_ms.value * 1ms;
+  auto done = [this, to, used_at, &replica](Code code, std::string_view detail) {
     if (code == Code::kOk) {
-      replica.NoteUse(context_.loop.ExactNow());
+      replica.NoteUse(used_at);
       server_.Reply(to, wire::Sync::Reply{replica.contents()->end(),
                                           Grant(replica, {.priority = wire::Priority::kErase})});
     } else if (code == Code::kElsewhere) {
@@ -450,11 +451,11 @@ void CallServer::Handle(ReplyTo to, const wire::JudgeRows& request, Replica& rep
 
 void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
   const store::TreeStats stats = replica.contents()->tree().Stats();
-  server_.Reply(
-      to, wire::NoteComparison::Reply{replica.NoteComparison(request.note, loop_.now()),
-                                      static_cast<uint64_t>(node_.options.scrub_period / 1ms),
-                                      stats.file_bytes + stats.immutable_bytes + stats.active_bytes,
-                                      replica.credence().disputed});
+  server_.Reply(to, wire::NoteComparison::Reply{
+                        replica.NoteComparison(request.note, loop_.now()),
+                        static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                        stats.unpacked_bytes + stats.immutable_bytes + stats.active_bytes,
+                        replica.credence().disputed});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {

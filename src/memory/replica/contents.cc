@@ -190,7 +190,7 @@ log::RangeState Contents::OutlineAtEnd(std::optional<std::string>* join_end) con
                           .swapping = state_.swapping,
                           .witnesses = state_.witnesses};
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {
-    if (record.kind() != log::Kind::kWrites && !outline.Apply(record)) return false;
+    if (!log::HoldsEntries(record.kind()) && !outline.Apply(record)) return false;
     if (join_end != nullptr && record.kind() == log::Kind::kJoin)
       *join_end = outline.range.bounds.end;
     return true;
@@ -259,11 +259,15 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   // Its log begins above the versions in the tree.
   state.history = {.terms = {{last.history.epoch(), last.position()}}, .end = last.history.end};
   state.retries = std::move(last.retries);
+  state.intents = std::move(last.intents);
+  state.deliveries = std::move(last.deliveries);
+  state.NarrowTransactions();
   state.level = last.level;
   state.time = last.time;
   state.deadline_min = last.deadline_min;
   state.deadline_max = last.deadline_max;
   state.deadlines = last.deadlines;
+  state.secondary = last.secondary.RecoveredIn(range.joined);
   return Contents(std::move(state), std::move(tree));
 }
 

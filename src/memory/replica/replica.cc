@@ -475,7 +475,9 @@ wire::ReplicaSummary Replica::Summary() {
   wire::Credence credence = credence_;
   credence.Narrow(contents_->state().range.bounds);
   const bool changes = logged.range != contents_->state().range;
-  const uint64_t bytes = stats.active_bytes + stats.immutable_bytes + stats.file_bytes;
+  // However well it compresses, a range must split before its merges take too long.
+  const uint64_t bytes = stats.active_bytes + stats.immutable_bytes +
+                         std::max(stats.file_bytes, stats.unpacked_bytes / 4);
   return {
       .route = {contents_->state().range, promised_, holder_},
       .standing = standing(),

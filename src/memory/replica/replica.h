@@ -70,7 +70,7 @@ class Replica {
   }
 
   wire::Fence::Reply Fence(const wire::Fence& fence);
-  // An owner may have counted on this copy then, to commit a write or to confirm a read.
+  // A request may have come then, which an owner has committed or confirmed by this copy.
   void NoteUse(Instant time) { used_at_ = std::max(used_at_, time); }
   // Just after a fence. 0 if it has seen no use since the node's start, as it may have before.
   Duration UnusedFor(Instant now) const {

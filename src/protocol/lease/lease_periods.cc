@@ -226,6 +226,8 @@ void LeasePeriods::OnContact(const Contact& contact) {
   EndIfExpired();
   const std::lock_guard lock(mutex_);
   Renew(contact, loop_.ExactNow());
+  if (!has_exceptions_ && contact_at_.load() == contact.at && contact.unreached.empty())
+    knew_all_at_ = std::max(knew_all_at_, contact.at);
 }
 
 void LeasePeriods::OnSignOfLife(Instant asked, bool stranded) {
@@ -259,20 +261,25 @@ void LeasePeriods::Renew(const Contact& contact, Instant now) {
     }
   }
   if (lease_period_ == kNoLeasePeriod) return Begin(contact, now);
-  is_whole ? void(exceptions_ = {})
-           : exceptions_.Add({contact.unreached, contact_at_.load() + length_});
+  const Instant silent_since = std::min(contact_at_.load(), SilentSince(contact, now));
+  is_whole ? void(exceptions_ = {}) : exceptions_.Add({contact.unreached, silent_since + length_});
   has_exceptions_ = !is_whole;
   contact_at_ = contact.at;
   stranded_from_ = !contact.stranded ? Instant::max() : is_whole ? now : exceptions_.expiry;
 }
 
 // The ranges that it misses may since have moved to nodes that it has never heard of. So their
-// silence goes on from the last lease period, or from when it last knew of all nodes.
+// silence counts from when it last reached all ranges, or knew of all nodes. A witness of release
+// 0.4 does not say when that was.
+Instant LeasePeriods::SilentSince(const Contact& contact, Instant now) const {
+  const bool says_when = contact.informed_at != Instant::min();
+  return std::max(knew_all_at_, says_when ? std::min(contact.informed_at, now) : started_);
+}
+
 void LeasePeriods::Begin(const Contact& contact, Instant now) {
-  const Instant silent_since = std::max({std::min(exceptions_.expiry - length_, contact_at_.load()),
-                                         std::min(contact.informed_at, now), started_});
   const bool is_whole = contact.unreached.empty();
-  exceptions_ = is_whole ? Exceptions{} : Exceptions{contact.unreached, silent_since + length_};
+  if (!is_whole) knew_all_at_ = SilentSince(contact, now);
+  exceptions_ = is_whole ? Exceptions{} : Exceptions{contact.unreached, knew_all_at_ + length_};
   are_wide_ = !is_whole && !contact.is_narrow;
   has_exceptions_ = true;  // Until the last lease period has been withdrawn.
   contact_at_ = contact.at;

@@ -181,6 +181,7 @@ class LeasePeriods {
   void LogChanges();
   // These need the mutex.
   void Renew(const Contact& contact, Instant now);
+  Instant SilentSince(const Contact& contact, Instant now) const;
   void Begin(const Contact& contact, Instant now);
   void Remember(Ended ended);
   void Break();
@@ -231,6 +232,7 @@ class LeasePeriods {
       mutex_;              // Guards the rest, and each change of the lease period or its expiry.
   Exceptions exceptions_;  // Of the latest lease period. Only the loop changes them.
   bool are_wide_ = false;
+  Instant knew_all_at_ = Instant::min();      // No range was on nodes that it had not heard of.
   Instant sign_of_life_at_ = Instant::min();  // The last that did for a contact.
   std::deque<Ended> ended_;                   // The latest, in order.
   LeasePeriod first_remembered_ = 1;

@@ -163,6 +163,27 @@ TEST_F(LeasePeriodsTest, ExceptionsDateFromLaterOnlyOnceAllNodesAreKnown) {
   EXPECT_EQ(lease_periods_.ExceptionsOf(2).expiry, informed_at_ + kLength);
 }
 
+// The range may have left the missed nodes for unknown ones at any time since.
+TEST_F(LeasePeriodsTest, SignsOfLifeDoNotDateExceptions) {
+  for (const bool is_narrow : {true, false}) {
+    calls_roll_ = false;
+    Run(1s);
+    informed_at_ = now();
+    Run(1min);
+    calls_roll_ = true;
+    is_narrow_ = is_narrow;
+    unreached_ = {"b", "c"};
+    Run(1s);
+    EXPECT_EQ(lease_periods_.ExceptionsOf(lease_periods_.current()).expiry, informed_at_ + kLength);
+  }
+}
+
+TEST_F(LeasePeriodsTest, NorDoesTheStartOfAProxy) {
+  LeasePeriods proxy(*this, kLength, [](Instant /*asked*/, auto /*urgency*/) {});
+  proxy.OnContact({.at = now(), .unreached = {"b", "c"}, .informed_at = now() - 1min});
+  EXPECT_EQ(proxy.ExceptionsOf(1).expiry, now() - 1min + kLength);
+}
+
 TEST_F(LeasePeriodsTest, SignsOfLifeDoOnlyUntilAConnectionWaits) {
   calls_roll_ = false;
   Run(1s);

@@ -27,12 +27,13 @@ bool RollCall::ReplicaSet::CountsAt(Instant asked) const {
 }
 
 template <class Test>
-bool RollCall::ReplicaSet::MostPass(Test test) const {
-  return std::ranges::count_if(members, test, &Member::node) > std::ssize(members) / 2;
+bool RollCall::ReplicaSet::QuorumPasses(Test test) const {
+  const auto count = std::ranges::count_if(members, test, &Member::node);
+  return count > std::ssize(members) / 2 && count + 1 >= std::ssize(members);
 }
 
 bool RollCall::ReplicaSet::HasQuorumAt(Instant asked) const {
-  return MostPass([asked](const auto* node) { return node->second.answered >= asked; });
+  return QuorumPasses([asked](const auto* node) { return node->second.answered >= asked; });
 }
 
 template <class Test>
@@ -98,7 +99,8 @@ bool RollCall::IsStrandedWith(const std::set<std::string>& nodes) const {
   bool knows_any = false;
   for (const auto& [members, set] : sets_) {
     if (!set.routed) continue;
-    if (set.MostPass([&](const auto* node) { return nodes.contains(node->first); })) return false;
+    if (set.QuorumPasses([&](const auto* node) { return nodes.contains(node->first); }))
+      return false;
     knows_any = true;
   }
   return knows_any;

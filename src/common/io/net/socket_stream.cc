@@ -9,6 +9,7 @@
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
+#include "common/base/copy.h"
 #include "common/base/counter.h"
 #include "common/base/histogram.h"
 
@@ -295,7 +296,7 @@ void SocketStream::Read() {
     NoteUse(remainder_.size());
     return OfferRemainder();
   }
-  std::copy_n(remainder_.data(), held, shared.data());
+  CopyBytes(remainder_.view(), shared.data());
   remainder_.Clear();
   Offer({shared.data(), held + count});
 }

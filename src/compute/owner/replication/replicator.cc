@@ -48,7 +48,9 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       commit_waiters_(lane.loop, kPatience, GiveUp),
       round_waiters_(lane.loop, kPatience, GiveUp),
       floor_(adoption.floor.value_or(Floor(began_))),
-      turn_end_(lane.loop, [this] { EndTurn(); }),
+      news_(lane.loop, [this] { TakeNews(); }),
+      turn_end_(
+          lane.loop, [this] { EndTurn(); }, io::Deferred::Runs::kLast),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
       third_timer_(lane.loop, [this] { ScheduleTurnEnd(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
@@ -102,16 +104,18 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
   return size;
 }
 
-void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
+void Replicator::AppendEntry(const log::Entry& entry, std::span<const log::Mutation> mutations) {
+  const bool is_plain = entry.kind == log::Entry::Kind::kWrite;
+  if (!is_plain && coder_.record_kind() == log::Kind::kWrites) CloseWrites();
   if (writes_.empty()) {
-    coder_ = {};
+    coder_ = log::EntryCoder(is_plain ? log::Kind::kWrites : log::Kind::kEntries);
     writes_ = window_.TakeSpare();
     writes_.Reserve(record_size_expected_);
     writes_.Extend(log::Record::kHeaderSize);
     ScheduleSends();
   }
   const size_t size_before = writes_.size();
-  coder_.Put(writes_, write);
+  coder_.Put(writes_, entry);
   for (const log::Mutation& mutation : mutations) {
     // The time may have moved on while a long write was evaluated. A feed would never end that
     // value.
@@ -120,13 +124,14 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     state_.Note(mutation);
   }
   writes_.PrefetchRoom(writes_.size() - size_before);
-  state_.retries.Add(write);
+  WEIR_CHECK(state_.Note(entry));
+  if (entry.kind == log::Entry::Kind::kOpen) opened_at_ = appended();
   if (writes_.size() >= kRecordSizeWanted) CloseWrites();
 }
 
 void Replicator::CloseWrites() {
   if (writes_.empty()) return;
-  state_.history.end = CloseRecord(writes_, log::Kind::kWrites).end();
+  state_.history.end = CloseRecord(writes_, coder_.record_kind()).end();
   record_size_expected_ = std::clamp(2 * writes_.size(), kKiB, kRecordSizeWanted + kKiB);
   window_.Append(std::exchange(writes_, {}));
 }
@@ -354,9 +359,13 @@ void Replicator::JoinTurn() {
   turn_end_.Schedule();
 }
 
-void Replicator::EndTurn() {
-  // This may admit waiting writes and start reads, which then leave with the rest.
+// This may admit waiting writes and start reads, which then leave with the rest.
+void Replicator::TakeNews() {
   if (std::exchange(has_news_, false)) AdvanceQuorum();
+}
+
+void Replicator::EndTurn() {
+  TakeNews();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   CloseWrites();
   turn_end_scheduled_ = false;  // Only now, as what the steps above have added leaves at once.

@@ -83,7 +83,7 @@ std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,
   if (sealed()) return "it is being joined already";
   if (!rows || rows->size() > wire::Join::kRowBytesMax) return "it holds too much";
   if (!MayBeSealed(state) || (state.reserved && !rows->empty())) {
-    return "a snapshot or an operator's split needs it";
+    return "a snapshot, a transaction or an operator's split needs it";
   }
   if (log_.appended() - read_from > kGrowthMax || state.retries.bytes() > kRetryBytesMax) {
     return "it is being written";

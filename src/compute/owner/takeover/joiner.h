@@ -31,8 +31,8 @@ struct JoinPayload {
 };
 
 inline bool MayBeSealed(const log::RangeState& state) {
-  return !state.range.bounds.start.empty() && state.pins.empty() &&
-         (!state.reserved || state.erased);
+  return !state.range.bounds.start.empty() && state.pins.empty() && state.secondary.allows_seal() &&
+         !state.has_transactions() && (!state.reserved || state.erased);
 }
 
 // Joins a range to the one below:

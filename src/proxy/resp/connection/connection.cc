@@ -58,7 +58,9 @@ constexpr Duration kStopWritePatience = 14s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
 constexpr std::string_view kTooManyReads = "BUSY too many reads are waiting on this node";
-constexpr std::string_view kFenced = "BUSY the node lost its lease, perhaps after this was sent";
+constexpr std::string_view kFenced =
+    "BUSY the node lost its lease, perhaps after this was sent: it stalled, or too few memory "
+    "nodes answer it";
 
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
 Counter malformed_total("weir_resp_malformed_total",

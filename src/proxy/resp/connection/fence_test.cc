@@ -12,7 +12,8 @@ using testing::ElementsAre;
 using testing::Pair;
 
 constexpr std::string_view kRefusal =
-    "-BUSY the node lost its lease, perhaps after this was sent\r\n";
+    "-BUSY the node lost its lease, perhaps after this was sent: it stalled, or too few memory "
+    "nodes answer it\r\n";
 
 // Unless `is_contended_` is cleared, the store refuses old writes, in the port's own words.
 class Fence : public testing::Test {

@@ -232,6 +232,7 @@ class Pipeline final : client::Completion {
 
   // Its own requests do not count against its late writes, as they are ordered here.
   uint64_t party_ = loop_.Random();
+  Number party_since_ = 0;  // Earlier commands may have been sent for another.
   lease::Progress progress_{options_.origin != nullptr ? options_.origin->lease_periods.length()
                                                        : 0ns};
   Window window_{party_};

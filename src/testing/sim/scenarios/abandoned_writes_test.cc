@@ -14,11 +14,11 @@ constexpr size_t kMemoryCount = 5;
 class Stage {
  public:
   // The proxy's own lease is short in any case.
-  explicit Stage(Duration lease_timeout = 20ms)
+  explicit Stage(Duration lease_timeout = 20ms, size_t memory_count = kMemoryCount)
       : scene_(Settings{
             .compute_count = 2,
             .compute_lanes = 1,
-            .memory_count = kMemoryCount,
+            .memory_count = memory_count,
             .memory_lanes = 1,
             .lease_timeout = lease_timeout,
             .owner = {.ack_disk = true},
@@ -117,6 +117,15 @@ class Stage {
     EXPECT_EQ(scene_.Get("trip"), outcome_ == Status::Code::kOk ? "started" : "completed");
     return outcome_.value();
   }
+  // The same for a transaction whose home is in the added range.
+  Status::Code TransactBehindAnother() {
+    also_writes_ = "user";
+    return WriteBehindAnother();
+  }
+  void RaiseLevel() {
+    for (const size_t index : {0, 1}) scene_.compute(index).directory()->RaiseLevel(kKnownLevel);
+    scene_.Pass(2s);
+  }
   void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
 
   // As if they shared a machine, whose clock stands still too.
@@ -171,6 +180,23 @@ class Stage {
     scene_.Pass(end - scene_.now() + 1s);
   }
 
+  // To the second set, which the witness goes on missing. The first set then starts again.
+  void MoveWhollyUnseen(bool wipes_old_nodes) {
+    for (size_t index = 0; index < 6; ++index) {
+      scene_.CutOff(scene_.compute(1), scene_.memory(index), index < 3 ? 6s : 1min);
+      scene_.CutOff(scene_.memory(index), scene_.compute(1), index < 3 ? 6s : 1min);
+    }
+    scene_.MoveToSecondSet(1);
+    for (const size_t index : {0, 1, 2}) {
+      ASSERT_FALSE(scene_.Holds(index, 1));
+      scene_.memory(index).Kill();
+      if (wipes_old_nodes) scene_.memory(index).ReplaceDisks(scene_.memory(index).EmptyDisks());
+      scene_.memory(index).Start();
+    }
+    network_.Reset(scene_.compute(1).host(), /*odds=*/1);
+    scene_.Pass(4s);
+  }
+
   void AbandonAWrite() {
     Send("started");
     scene_.Pass(kLength);
@@ -200,7 +226,10 @@ class Stage {
     if (held_in_) front_end_.origin().birth.lease_period = *std::exchange(held_in_, {});
     outcome_.reset();
     lane_.Post([this, value] {
-      router_->Put("trip", value, [this](Status status) { outcome_ = status.code; });
+      std::vector<Operation> steps = {{Operation::Kind::kPut, "trip", value}};
+      if (also_writes_) steps.push_back({Operation::Kind::kPut, *also_writes_, value});
+      router_->Transact(steps,
+                        [this](Status status, auto /*outcomes*/) { outcome_ = status.code; });
     });
   }
 
@@ -214,6 +243,7 @@ class Stage {
       client::MakeRouter(lane_, {"compute-0"}, client::Shedding::kOff, &front_end_.origin());
   std::optional<Status::Code> outcome_;
   std::optional<lease::LeasePeriod> held_in_;
+  std::optional<std::string_view> also_writes_;
 };
 
 using AbandonedWrites = Scenario;
@@ -301,6 +331,20 @@ TEST_F(AbandonedWrites, NoneThatTheNetworkHeldLandsOnARangeThatHasMovedBackInRea
   }
 }
 
+// Only the range of the transaction's part needs the two nodes.
+TEST_F(AbandonedWrites, NorOnAPartOfATransactionWhoseHomeIsInReach) {
+  for (const bool is_across : {false, true}) {
+    SCOPED_TRACE(is_across);
+    Stage stage;
+    stage.RaiseLevel();
+    stage.AddARange({"memory-0", "memory-3", "memory-4"});
+    stage.HoldTheClientsBytes();
+    stage.MissTwoCopies(700ms);
+    EXPECT_EQ(is_across ? stage.TransactBehindAnother() : stage.WriteBehindAnother(),
+              Status::Code::kBusy);
+  }
+}
+
 TEST_F(AbandonedWrites, NorOnOneOfFourMembersOfWhichThePortMissesTwo) {
   for (const std::array<size_t, 2> missed : {std::array<size_t, 2>{2, 3}, {0, 3}}) {
     Stage stage;
@@ -318,6 +362,16 @@ TEST_F(AbandonedWrites, NorOnOneThatHasMovedSinceItsCopiesReturned) {
   stage.Pass(2s);
   stage.ChangeReplicas({"memory-0", "memory-3", "memory-4"});
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+}
+
+TEST_F(AbandonedWrites, NorOnOneThatHasLeftNodesThatHaveForgottenIt) {
+  for (const bool wipes_old_nodes : {false, true}) {
+    Stage stage(20ms, /*memory_count=*/6);
+    stage.MoveWhollyUnseen(wipes_old_nodes);
+    stage.HoldTheClientsBytes();
+    stage.Pass(kLength);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+  }
 }
 
 TEST_F(AbandonedWrites, ARangeThatHasMovedBackInReachSoonTakesNewWrites) {

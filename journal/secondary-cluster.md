@@ -1,0 +1,95 @@
+# A secondary cluster
+
+## The problem
+
+The loss of a region meant restoring 2 TB into an empty cluster. A trial that fed a second cluster from the change feed left its books wrong by 97,935 cents, since the feed has no order between groups. That cluster also took stray writes.
+
+The backup's points are whole states, so the second cluster should go from point to point. It must refuse writes, show only whole points, and become writable at one. Nothing that was on its way may land afterwards, whatever has paused.
+None of this may rest on a clock, and a writable cluster may pay one branch for it.
+
+"Standby" is a lane and "follower" a replica's link, and `Mirror` is our copy of etcd. So the word is **secondary**.
+
+The options below were weighed on paper. Only the chosen ones were built.
+
+## Where the state lives
+
+| Place | Verdict |
+| --- | --- |
+| etcd | Owners hear of a change late, or never while etcd is away, so a late row could land after a promotion. etcd may also go back. |
+| A flag of the nodes | A promotion would be a rolling restart, and could not be one instant. |
+| A reserved key | Keys of other ranges cannot be checked in the same step. |
+| **A record in each range's log** | It is judged at the append, and take-overs, splits and restarts carry it as they do all range state. |
+
+Ranges must agree on what comes next, as when a promotion races with the next point. The first range's log decides, and anyone may carry its word to the others. It needs no lease and no leader. The first range is never joined away.
+
+## Showing whole points
+
+| Way | Verdict |
+| --- | --- |
+| Reads wait while a point is loaded | At a high rate that is most of the time, and for ever if the process dies. |
+| The process opens a snapshot after each point, and clients read from it | Every client would have to learn the id, and lookups cannot name a snapshot. A snapshot's time runs out. |
+| Each range pins its last point, and readers compare the points that ranges name | It changes all three kinds of read across ranges. Two `GET`s could also go back in time. |
+| **Each range pins its last point, and all hide before any shows the next** | At any instant all ranges that answer show one point. So freezes and `MGET`s work unchanged, and no client changed. |
+
+The price is that reads wait for two sweeps over the ranges at each point. A process that dies just then leaves them waiting until it is started again. SIGTERM finishes the step first.
+
+Expiry would have broken this, as each range's pin has another range time. So a secondary's clocks read no later than its point, and each range logs that time while it is hidden.
+We first meant to take the time from the backup's expiry records. But one range of the primary with wrong clocks would then have ended keys in all ranges of the secondary.
+
+## Writes that may be late
+
+A row names its phase, so a paused process cannot write into a later one. That leaves repeats within a phase.
+
+| Way | Verdict |
+| --- | --- |
+| Each process claims its interval with a token | Ranges would keep a map of tokens, two processes would fence each other, and a promotion would have to bar new claims. |
+| A phase for range deletes, and then one for rows | Two more sweeps for every point, though most have no range delete. |
+| **Every call gives keys their final values** | Order does not matter, and neither do repeats. So processes keep no state, and a promotion simply works beside them. |
+
+A range delete is then replayed only where no key outlives it. Elsewhere the process reads the interval, and writes what differs.
+The same code, for all keys, is the first load, the way over a gap in the feed, the repair after a recovery, the way back from a half-loaded point, and the turning round of an old primary. None of those has a mechanism of its own.
+
+Rows do not go through the clients' write path, which has one group in a write, a retry table and an order. A call carries 128 KiB of one range's rows into one record.
+
+## A planned switch
+
+`weir demote` is the same read-only phase without a primary. We first had it wait until the backup had saved a later point, which takes up to two periods without a clock, or take a point itself, which needs the right to write to the folder.
+But a backup that gets SIGTERM already saves one more point and names it. So the switch uses that.
+
+A demoted cluster could have taken any backup. But a service manager may still be starting the process of the first direction, and that would replace a cluster's keys with an old state. So a cluster follows only the primary that it has been bound to, when empty or by `--to-follow`.
+
+Turning round reads both the new base and the old primary in full. It could begin from the point of the switch instead, if the new backup's first cursor were taken before the promotion. That is one more file and one more rule, and it would not serve after a disaster.
+
+## A recovery that a load passed over
+
+The first version marked a recovered range with a flag, which any phase that loads all keys anew cleared. An independent check broke that. One process of a shared load had finished its keys, a recovery then emptied their range, and a second process carried the same phase to it again.
+The flag was cleared, and the cluster was promoted without those keys.
+
+Keeping the flag through one more phase would not do, since a paused process can bring an older phase first. So the mark is now the epoch of the recovery, and a phase clears only the marks that its proposer had seen.
+
+## How far it lags
+
+`benchmarks/secondary.py` runs both clusters, the load, the backup and the restore on one 32-core machine, with files in memory. Each cluster has two compute and three memory nodes. Values have 300 bytes. Each row is one run.
+
+| Points every | Keys | Writes/s | First load | Lag: least, median, most | Promotion | The primary's worst write |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 s | 2 million, 647 MiB | 150,000 | 3.0 s | 1.2, 2.6, 4.3 s | 0.3 s | 36 ms |
+| 3 s | The same | 300,000 | 5.0 s | 2.4, 3.7, 5.3 s | 0.5 s | 59 ms |
+| 2 s | The same | 300,000 | 5.8 s | 1.7, 2.7, 3.8 s | 0.4 s | 60 ms |
+
+The lag is the period, plus the time to save a period's changes and load them. All three shrink with the period, so points now come every two seconds. That costs half as many freezes and files again.
+
+These are scaled down: the aim was 10 GB, and both runs of that size were given up. With 30 million keys on that machine's one disk, the backup had not finished its base after 270 s.
+With 10 million values of 1,000 bytes in memory, the first load had not ended after 190 s, and we do not know which stage took the time. Whether a base of that size is slow or stalls is open.
+
+## What the tests catch
+
+| Fault put into the product | Noticed by |
+| --- | --- |
+| Rows are taken in any phase | `test_a_restore_that_was_paused_amid_a_load_writes_nothing_after_a_promotion` |
+| Reads ignore the pin | `test_reads_show_whole_points_through_faults` |
+| Ranges do not hide | The same |
+| The secondary's clocks run on | `test_keys_expire_with_its_points_and_emptied_ranges_are_joined` |
+| Range deletes are left out | `test_a_planned_switch_loses_nothing_and_is_reversed` |
+
+The simulator does not run a secondary.
