@@ -227,6 +227,10 @@ Both were built with Clang, and ran on one cluster of older processors, in the o
 In the last run without a fault, the hosts took away 0.15 / 0.7 / 0.9 cores of the compute machines. A lane computed or sent for 0.39 / 0.45 / 0.46 of the time, and waited for a core for 0.02. The tunnel's one thread took 0.61 / 0.65 / 0.66.
 A memory node's threads took about 0.6 of its four cores. So the machines mostly wait, for packets and for each other's periods.
 
+## Why proxies refuse
+
+The questions: which rule refuses a proxy's commands at full size, and what do they wait for? Do more lanes or more connections help? Where does each kind of node spend its CPU?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
