@@ -108,3 +108,7 @@ A Redis port then calls the roll of its own cell only. For a key of another cell
 A range changes cells seldom, by a swap of replicas like any other. Its log names both cells until the old copies are freed, and searches then ask both. A small planner above the cells moves intervals, by their bytes and load.
 
 In order: take the marks out of the watch; take the lease threads off shared locks; run 300 nodes on separate machines; only then build cells. The first two are needed at 300 as well.
+
+## On separate machines
+
+One machine cannot give 300 nodes any load. The questions: does each node carry the same rate at 300 nodes as at 60, at the same cost? Does the cluster come to rest after faults, and with 4,500 ranges, once nodes do not share their cores?
