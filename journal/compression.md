@@ -96,3 +96,12 @@ The same goes for the node that "stops trying" when it holds only seconds of its
 
 `PackingTest`, the settings `Packed` and `HugePacked` of `ModelTest`, the fuzz target `packed_file`, `golden_packed.inc`, and `test_compressed_files_take_little_room_and_are_repaired`. About half of the simulator's seeds pack some files.
 Tests that found a value in a file by its text, or filled a disk with zeros, now use random bytes.
+
+## For trip events, in one table
+
+| For trip events in JSON, of 300 bytes | Without | With |
+| --- | --- | --- |
+| A file, for each byte of keys and values | 0.95 | 0.29 |
+| All disk use, with overwrites and deletes at random ages (`benchmarks/ages.py`) | 1.38 | 0.49 |
+| A flush or merge, for each record that it writes | | 1.4 µs more, on its own thread |
+| A block from the disk | 8.9 KB read | 5.6 KB read, and 8 µs to unpack |
