@@ -190,6 +190,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [A review of tests that were changed](loosened-tests.md)
 - [How long CI takes](ci-time.md)
 - [The layout of the source, and its names](source-layout.md)
+- [A manual for a newcomer](the-manual.md)
 - [Where no fix exists](where-no-fix-exists.md)
 - [An independent check of 0.5.0](independent-check-of-0.5.md)
 - [An independent check of batches, witnesses and the roll call](independent-check-of-batches.md)
