@@ -195,3 +195,4 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [An independent check of 0.5.0](independent-check-of-0.5.md)
 - [An independent check of batches, witnesses and the roll call](independent-check-of-batches.md)
 - [An independent check of transactions and the secondary](independent-check-of-transactions.md)
+- [An independent check of the release](independent-check-of-the-release.md)
