@@ -131,7 +131,7 @@ size_t Connection::OnData(std::string_view bytes) {
   if (wait_ == Wait::kInput && input_.empty()) {
     if (was_idle) {
       burst_ = {};
-      replies_renew_ = false;
+      replies_renew_ = load_has_waited_ = false;
     }
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
@@ -163,29 +163,35 @@ void Connection::OnCalled() {
 
 void Connection::OnReplies() {
   if (reserve_) {
-    if (!std::exchange(reserve_has_grown_, true)) reserve_timer_.Within(0ns);
+    reserve_review_.Schedule();
   } else if (replies_renew_) {
     pipeline_.progress().Note(shared_.loop.now());
   }
 }
 
+size_t Connection::ReserveCount() const {
+  if (stop_began_ || shared_.options.origin == nullptr || !replies_renew_) return 0;
+  if (load_has_waited_ && IsBulk() &&
+      (!pipeline_.empty() || (wait_ != Wait::kInput && !session_.quitting && HasRoom()))) {
+    return ReplyReserve::kLoadCount;
+  }
+  return pipeline_.size() >= Burst::kLongCount ? ReplyReserve::kDeepCount : 0;
+}
+
 void Connection::ReleaseReserve() {
   if (!reserve_) return;
-  reserve_has_grown_ = false;
   lease::Progress& progress = pipeline_.progress();
   const Duration spacing = std::min<Duration>(progress.length() / 3, 1s);
-  const bool is_needed =
-      !stop_began_ && IsBulk() &&
-      (!pipeline_.empty() || (wait_ != Wait::kInput && !session_.quitting && HasRoom()));
+  const size_t wanted_count = ReserveCount();
   const bool is_due = shared_.loop.now() >= progress.last() + spacing && reserve_->count() > 0;
-  const size_t kept_count = std::min(ReplyReserve::kCount, reserve_->count() - (is_due ? 1 : 0));
-  if (reserve_->Release(is_needed ? kept_count : 0, stream_->Output()))
-    progress.Note(shared_.loop.now());
-  if (!is_needed) {
+  const size_t kept_count = std::min(wanted_count, reserve_->count() - (is_due ? 1 : 0));
+  if (reserve_->Release(kept_count, stream_->Output())) progress.Note(shared_.loop.now());
+  if (wanted_count == 0) {
     reserve_.reset();
+    load_has_waited_ = false;
     if (session_.quitting || stop_began_ || AwaitsReader()) ReviewSoon();
   } else if (reserve_->count() > 0) {
-    reserve_timer_.At(progress.last() + spacing);
+    reserve_timer_.NoLaterThan(progress.last() + spacing);
   }
 }
 
@@ -348,6 +354,7 @@ void Connection::SubmitHeldReplies() {
 void Connection::RefuseNext(std::string_view error) {
   next_->OnEnded(Status::Code::kBusy);
   next_->plan.Clear();
+  next_->is_refused = true;
   if (!next_->bytes.empty()) next_->bytes = Buffer();
   next_->writer().Error(error);
   Submit(std::move(next_));
@@ -360,10 +367,10 @@ void Connection::SubmitError(std::string_view error, std::string_view command_na
 }
 
 void Connection::AfterCommands() {
-  const bool is_load = JudgeBurst();
+  if (JudgeBurst() && wait_ != Wait::kInput) load_has_waited_ = true;
   if (reserve_) {
-    reserve_timer_.Within(0ns);
-  } else if (is_load && wait_ != Wait::kInput && shared_.options.origin && !stop_began_) {
+    reserve_review_.Schedule();
+  } else if (ReserveCount() > 0) {
     reserve_.emplace();
   }
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
@@ -432,7 +439,8 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent();
+         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent() +
+         (reserve_ ? reserve_->held_size() : 0);
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.

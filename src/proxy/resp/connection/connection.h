@@ -91,6 +91,8 @@ class Connection final : io::Stream::Receiver,
   bool IsBulk() const;
   // True if it is a bulk load.
   bool JudgeBurst();
+  // How many replies to keep back now.
+  size_t ReserveCount() const;
   void ReleaseReserve();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit, size_t load);
@@ -127,7 +129,8 @@ class Connection final : io::Stream::Receiver,
   Pipeline pipeline_;
   HeldReplies held_replies_{shared_.loop, [this] { SubmitHeldReplies(); }};
   Buffer discarded_;
-  std::optional<ReplyReserve> reserve_;  // While it is a load that has had to wait.
+  std::optional<ReplyReserve> reserve_;
+  io::Deferred reserve_review_{shared_.loop, [this] { ReleaseReserve(); }};
   io::Timer reserve_timer_{shared_.loop, [this] { ReleaseReserve(); }};
 
   ByteQueue input_;
@@ -146,7 +149,7 @@ class Connection final : io::Stream::Receiver,
   Burst burst_;
   Wait wait_ = Wait::kInput;
   bool replies_renew_ = false;  // The writes of a short burst are never born anew.
-  bool reserve_has_grown_ = false;
+  bool load_has_waited_ = false;
   bool input_ended_ = false;
   bool dismissed_ = false;
   bool output_ended_ = false;

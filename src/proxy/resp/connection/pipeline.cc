@@ -163,17 +163,19 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
 void Pipeline::SubmitReply(std::unique_ptr<Request> request) {
   const Number number = window_.end_number();
   Window::Numbers none;
-  window_.Push(*request, none).state = State::kDone;
+  Slot& slot = window_.Push(*request, none);
+  slot.state = State::kDone;
+  slot.failed = request->is_refused;
+  if (!slot.failed) ++planless_count_;
   window_.KeepReply(number, request->reply);
   requests_.Return(std::move(request));
-  ++planless_count_;
   if (window_.size() == 1) Retire();
 }
 
 // Otherwise the commands of one slow owner would fill the flight, and stop those of all others.
 void Pipeline::ExcuseStraggler() {
   const Number number = window_.end_number() - 1 - kStragglerDistance;
-  if (window_.IsSettled(number) || IsLimited()) return;
+  if (window_.IsSettled(number) || IsLimited() || loop_.now() < overloaded_until_) return;
   Slot& slot = window_.at(number);
   if (slot.state != State::kSent || slot.straggles || slot.load > ConnectionScheduler::kSmallLoad)
     return;
@@ -583,7 +585,12 @@ Status Pipeline::BeginAnswer(Slot& slot, Status status) {
     if (patient_) load_limit_.OnRefusal(load_);
   } else if (slot.in_flight) {
     load_limit_.NoteDelay(loop_.now(), delay);
-    if (IsLimited()) load_limit_.OnAnswer(delay, slot.load, load_);
+    const bool is_limited = IsLimited();
+    if (!patient_) {
+      connection_scheduler_.limit_watch().CountAnswer(loop_.now(),
+                                                      is_limited && !load_limit_.HasRoom(load_));
+    }
+    if (is_limited) load_limit_.OnAnswer(delay, slot.load, load_);
   }
   slot.failed = !status.ok();
   if (status.code == Status::Code::kUnknown) {
@@ -715,7 +722,8 @@ void Pipeline::Retire() {
     }
     copied_size += sizeof(Slot) + slot.reply_size;
     if (reserve != nullptr) reserve->EndReply();
-    slot.planned ? CountWait(slot, loop_.now()) : void(--planless_count_);
+    if (slot.planned) CountWait(slot, loop_.now());
+    if (!slot.planned && !slot.failed) --planless_count_;
     if (slot.request && slot.given_up) {
       waiting_size_ -= slot.request->counted_size;
       given_up_.push_back(std::move(slot.request));
