@@ -142,6 +142,7 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
   if (slot.is_scan()) ++scan_count_;
   if (window_.size() > kStragglerDistance) ExcuseStraggler();
   if (slot.follows) {
+    for (const Number other : predecessors) window_.at(other).followed = true;
     Review(followers_.emplace_back(number, std::move(predecessors)));
     if (slot.state == State::kWaiting) followers_total.Add();
   } else {
@@ -224,19 +225,25 @@ size_t Pipeline::LoadOf(const Request& request) const {
 }
 
 void Pipeline::Advance() {
+  if (std::exchange(followers_may_move_, false) && !ReviewFollowers()) {
+    followers_may_move_ = true;
+    advance_timer_.After(0ns);
+  } else {
+    Retire();
+  }
+  sink_.OnProgress();
+}
+
+bool Pipeline::ReviewFollowers() {
   const size_t held_size_max = window_.held_size() + kTurnCopySizeMax;
   for (size_t index = 0; index < followers_.size(); ++index) {
     if (index + kLookahead < followers_.size())
       window_.Prefetch(followers_[index + kLookahead].number);
-    if (window_.held_size() > held_size_max) {
-      advance_timer_.After(0ns);
-      return sink_.OnProgress();
-    }
+    if (window_.held_size() > held_size_max) return false;
     Review(followers_[index]);
   }
   std::erase_if(followers_, [](const Follower& follower) { return follower.predecessors.empty(); });
-  Retire();
-  sink_.OnProgress();
+  return true;
 }
 
 void Pipeline::Review(Follower& follower) {
@@ -495,6 +502,7 @@ void Pipeline::OnRead(uint64_t tag, Status status, Value value, const wire::Stam
   const wire::Stamp ahead_at = std::exchange(read.read_at, status.ok() ? at : wire::Stamp());
   const bool was_early = read.sent_early;
   read.sent_early = false;
+  followers_may_move_ |= was_early;
   if (was_early && (status.ok() || needs_transaction)) {
     if (read.follows && status.ok() && value.value_or("").size() <= Window::kSmallReplySize) {
       const Outcome outcome = OutcomeOf(value);
@@ -654,6 +662,7 @@ void Pipeline::Finish(Number number) {
   slot.state = State::kDone;
   slot.sent_early = false;
   if (!slot.follows) window_.OnSettled(number);
+  followers_may_move_ |= slot.followed || slot.follows;
   --unanswered_count_;
   if (slot.straggles) --straggler_count_;
   if (slot.is_scan()) --scan_count_;

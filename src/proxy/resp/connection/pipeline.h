@@ -160,6 +160,8 @@ class Pipeline final : client::Completion {
   void SubmitReply(std::unique_ptr<Request> request);
   void ExcuseStraggler();
   void Advance();
+  // False if the rest must wait for the next turn.
+  bool ReviewFollowers();
   void Review(Follower& follower);
   std::optional<std::string_view> RefusalOf(const Slot& follower) const;
   void BeginOrRefuse(Number number);
@@ -242,6 +244,8 @@ class Pipeline final : client::Completion {
   // In order. Nothing is retired before they have been reviewed, so a rider's leader is always
   // there.
   std::vector<Follower> followers_;
+  // A hot key may have thousands, and most answers concern none of them.
+  bool followers_may_move_ = false;
   Number run_start_ = 0;           // The SETs from here on still have their values.
   std::vector<Number> kept_puts_;  // Those of them that have their requests too.
   uint32_t batch_ = 0;
