@@ -29,15 +29,13 @@ The same fence refused too much. Two memory nodes with 11 of 60 ranges were froz
 
 ## The rule
 
-A contact with exceptions now extends the lease period, and the exceptions run out by themselves, 90 ms after the last contact without any. A node counts as missed after one unanswered question, so the other ranges are covered again 45 ms after the last answer.
+A port that misses any range for 90 ms is fenced for all. Its next lease period has the missed nodes as exceptions, and begins with the next roll call. A node counts as missed after one unanswered question.
 The port takes no two of four members for a quorum. The owner knows the true votes, and its last eight sets. It knows none from before its take-over, so it dates by the silence whatever it took over since.
 
-When the nodes return, a new lease period begins without a break. Each connection then looks for the end of its old input, as after a fence, which holds it up for about 10 ms. Until then its writes still name those nodes.
+When the nodes return, it is fenced again, and all old input was due when the silence had lasted for a lease. After each fence a connection looks for the end of its old input, which holds it up for about 10 ms.
 
 While a range stays closed, each range that changes owners would count as missed for good. So after a change of routes the silence is dated anew, in a new lease period. Doing that every second would hold up all connections for nothing.
 The new date is when the node last heard from etcd. A later one would be unsafe, since the range may have moved to nodes of which the port has not heard.
-
-Only exceptions that two nodes cause are treated in this way. Three or more fence the port for all ranges, as before.
 
 ## Two promises that exclude each other
 
@@ -52,16 +50,24 @@ Release 0.4.1 protected the held writes to all ranges once a port missed any. We
 
 Until 400 ms every node but M1 and M2 gets the same bytes at the same times in both runs. The first promise demands `BUSY`, and the second `OK`. M1 and M2 could tell the runs apart, but waiting for them would make a write wait as long as they stall, and for ever if they are dead.
 
-We kept the second, since two slow machines among forty are common, and refused every Redis write in the cluster. **Every partition still fences the port for all that its other side can write:** that side needs a quorum of the range, which the port then lacks.
-So a user sees a late write only if all of these hold.
+### The first choice, and why it was undone
 
-- The port misses just two memory nodes that some range needs, and the client's link fails at the same time.
-- The key's range needs neither, and has not changed owners since.
-- The client uses the key on another connection that reaches the port's side, before its TCP delivers the first write.
+At first we kept the second, since two slow machines among forty are common. Exceptions that just two nodes caused ended no lease period, and ran out by themselves for their ranges alone.
+But then one ordinary fault gave a wrong answer: a rack with two memory nodes and a client is cut off, the client writes its key anew when the link heals, and TCP then delivers the first write. Release 0.4.1 refused that write.
+A fault may cost time, and never a right answer. So the special case is gone, and two missed nodes count as three do.
 
-Without the first half of the first condition, 0.4.1 landed that write too. It had guarded this case only by the chance that two memory nodes failed as well. `TwoStalledNodesRefuseNoWriteToAnotherRange` is both runs.
+| Way to keep both | Why it fails |
+| --- | --- |
+| The two nodes say afterwards whether they stood still | The write would wait for as long as they do. And a stall may come together with a cut. |
+| Ask others whether they hear the two, or look for a silent compute node | Both runs of the table are the same for all others. |
+| TCP's timestamps, or a probe of the client | A segment that is sent again has a new stamp, and a relay answers probes. |
+| Fence only at the start of the silence | The client may be cut off later, and return with the nodes. |
 
-A port could also fence itself wholly if a compute node is silent too, or if others still hear the two. That would shrink the first condition and leave the table as it is, at the cost of gossip. And a machine that runs both kinds of node would again refuse all writes when it stalls.
+**The goal that two stalled nodes refuse no write to other ranges is therefore missed.** What is left of it is all that the table allows. They refuse only the first input of each older connection, and only if another connection has used its keys since the fence fell.
+A busy owner cannot tell that for long, so it also refuses most first writes of connections that were idle. The C++ client is not affected.
+
+It takes two nodes of one range that are both silent for over 65 ms. In the simulator, with a stall of 300 ms, a new write to another range and an old one that nobody had overtaken succeeded at each of 15 delays. The share of refusals under load was not measured.
+`TwoSilentNodesFenceThePortForAllRanges` is both runs of the table.
 
 ## Copies that are forgotten
 
@@ -94,7 +100,7 @@ The model had assumed that away. Exceptions now always date from when the port l
 
 ## Evidence
 
-`model/missed.pml` passes, and fails without each of six parts. The scenarios are in `AbandonedWrites`. Before the change, both holes above landed their writes, and two stalled nodes refused the write to another range at each of 12 delays from 105 ms on.
+`model/missed.pml` passes, and fails without each of six parts. Its port still keeps the lease period when exceptions come and go, so it is fenced less often than the real one. The scenarios are in `AbandonedWrites`. Before the change, both holes above landed their writes, and two stalled nodes refused the write to another range at each of 12 delays from 105 ms on.
 
 ## What is left
 

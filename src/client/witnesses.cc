@@ -98,8 +98,7 @@ void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer
                                  lease::Distance(reply.asked, reply.answered)};
     // As if the question had taken no time on its way, which errs early.
     const Instant at = asked + lease::Distance(reply.asked, reply.contact);
-    lease::Contact contact{std::min(at, reading.answered), reply.unreached, reply.stranded,
-                           reply.is_narrow.value};
+    lease::Contact contact{std::min(at, reading.answered), reply.unreached, reply.stranded};
     if (const auto& informed = reply.informed.value) {
       contact.informed_at =
           asked - std::clamp<Duration>(lease::Distance(*informed, reply.asked), 0ns, 24h * 365);

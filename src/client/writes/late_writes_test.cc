@@ -66,13 +66,12 @@ struct LateWrites : testing::Test, TestCluster {
   std::vector<std::string> missed;
   Duration witness_lead{};
   Instant last_due;
-  lease::LeasePeriods lease{
-      loop, kLength, [this](Instant asked, auto /*urgency*/) {
-        if (!has_contact) return;
-        const uint64_t time = clock.Read() + witness_lead.count();
-        lease.OnReading("witness", {time, asked, asked});
-        lease.OnContact({.at = asked, .unreached = missed, .is_narrow = true});
-      }};
+  lease::LeasePeriods lease{loop, kLength, [this](Instant asked, auto /*urgency*/) {
+                              if (!has_contact) return;
+                              const uint64_t time = clock.Read() + witness_lead.count();
+                              lease.OnReading("witness", {time, asked, asked});
+                              lease.OnContact({.at = asked, .unreached = missed});
+                            }};
   lease::Progress progress{kLength};
   lease::Origin origin{lease};
 };

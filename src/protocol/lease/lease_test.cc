@@ -392,13 +392,13 @@ TEST_F(ManyLeases, TwoSilentReplicasOfOneRangeFenceANodeThatOwnsNothing) {
   const LeasePeriod before = lease_periods.current();
   Stall(computes_[1], {"m0", "m1"});
   loop_.RunFor(90ms);
-  EXPECT_THAT(lease_periods.ExceptionsOf(before).unreached, testing::ElementsAre("m0", "m1"));
-  EXPECT_LE(lease_periods.ExceptionsOf(before).expiry, loop_.now());
+  EXPECT_LE(lease_periods.ExpiryOf(before).value(), loop_.now());
   loop_.RunFor(1s);
+  EXPECT_THAT(lease_periods.ExceptionsOf(before + 1).unreached, testing::ElementsAre("m0", "m1"));
   EXPECT_FALSE(lease_periods.MayWrite(loop_.now()));
   loop_.stalled.clear();
   loop_.RunFor(50ms);
-  EXPECT_EQ(lease_periods.current(), before + 1);
+  EXPECT_EQ(lease_periods.current(), before + 2);
   EXPECT_TRUE(lease_periods.MayWrite(loop_.now()));
 }
 

@@ -12,7 +12,6 @@ constexpr int kAnswerCountMin = 2;
 constexpr Duration kPatience = 20ms;
 // The same for a node that no known set needs.
 constexpr Duration kOthersPatience = 250ms;
-constexpr size_t kNarrowCountMax = 2;
 
 }  // namespace
 
@@ -152,9 +151,7 @@ std::optional<Contact> RollCall::ContactAt(Instant asked) const {
     }
   }
   if (needed.empty()) return Contact{asked};
-  Contact contact{.at = asked,
-                  .stranded = knows_any && !reaches_any,
-                  .is_narrow = needed.size() <= kNarrowCountMax};
+  Contact contact{.at = asked, .stranded = knows_any && !reaches_any};
   // A range that is out of reach may be moving to any of the others.
   for (const auto& [name, node] : nodes_) {
     const bool is_away =

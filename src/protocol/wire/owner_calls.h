@@ -169,10 +169,9 @@ struct Vouch {
     Fixed64 answered;
     std::vector<std::string> unreached;
     bool stranded = false;
-    // These two only go with `unreached`.
-    Since<14, bool, IfUnknown::kOmit> is_narrow;
+    // This only goes with `unreached`.
     Since<14, std::optional<Fixed64>, IfUnknown::kOmit> informed;  // By the lane's clock.
-    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, is_narrow, informed)
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, informed)
   };
 
   bool at_once = false;  // A recent contact will do.

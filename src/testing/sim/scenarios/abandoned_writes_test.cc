@@ -110,11 +110,15 @@ class Stage {
   // The port then reads it as any input: as new, unless the lease period is no longer the same.
   Status::Code WriteBehindAnother() {
     scene_.Put("trip", "completed");
+    const Status::Code code = WriteAlone();
+    EXPECT_EQ(scene_.Get("trip"), code == Status::Code::kOk ? "started" : "completed");
+    return code;
+  }
+  Status::Code WriteAlone() {
     Send("started");
     scene_.Pass(20ms);
     for (const Duration end = scene_.now() + 10s; !outcome_ && scene_.now() < end;)
       scene_.Pass(1ms);
-    EXPECT_EQ(scene_.Get("trip"), outcome_ == Status::Code::kOk ? "started" : "completed");
     return outcome_.value();
   }
   // The same for a transaction whose home is in the added range.
@@ -338,8 +342,8 @@ TEST_F(AbandonedWrites, NorOnAPartOfATransactionWhoseHomeIsInReach) {
     Stage stage;
     stage.RaiseLevel();
     stage.AddARange({"memory-0", "memory-3", "memory-4"});
-    stage.HoldTheClientsBytes();
     stage.MissTwoCopies(700ms);
+    stage.HoldTheClientsBytes();
     EXPECT_EQ(is_across ? stage.TransactBehindAnother() : stage.WriteBehindAnother(),
               Status::Code::kBusy);
   }
@@ -349,8 +353,8 @@ TEST_F(AbandonedWrites, NorOnOneOfFourMembersOfWhichThePortMissesTwo) {
   for (const std::array<size_t, 2> missed : {std::array<size_t, 2>{2, 3}, {0, 3}}) {
     Stage stage;
     stage.LeaveFourMembers();
-    stage.HoldTheClientsBytes();
     stage.MissTwoCopies(700ms, missed);
+    stage.HoldTheClientsBytes();
     EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
   }
 }
@@ -384,26 +388,42 @@ TEST_F(AbandonedWrites, ARangeThatHasMovedBackInReachSoonTakesNewWrites) {
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kOk);
 }
 
-TEST_F(AbandonedWrites, TwoStalledNodesRefuseNoWriteToAnotherRange) {
-  for (Duration delay = 0ms; delay < 500ms; delay += 35ms) {
+// The port cannot tell this from a partition that has held the write, and has healed for its
+// client.
+TEST_F(AbandonedWrites, TwoSilentNodesFenceThePortForAllRanges) {
+  for (Duration delay = 105ms; delay < 500ms; delay += 70ms) {
     SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
     Stage stage;
     stage.AddARange({"memory-2", "memory-3", "memory-4"});
     stage.HoldTheClientsBytes();
     stage.Freeze({3, 4}, 300ms);
     stage.Pass(delay);
-    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kOk);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
   }
 }
 
-// That looks like a partition, and the client may use the key once it has healed.
-TEST_F(AbandonedWrites, ThreeSilentNodesFenceThePortForAllRanges) {
+TEST_F(AbandonedWrites, AndAgainWhenTheyReturn) {
   Stage stage;
   stage.AddARange({"memory-2", "memory-3", "memory-4"});
+  stage.Freeze({3, 4}, 600ms);
+  stage.Pass(300ms);
   stage.HoldTheClientsBytes();
-  stage.Freeze({2, 3, 4}, 300ms);
-  stage.Pass(1s);
+  stage.Pass(400ms);
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+}
+
+TEST_F(AbandonedWrites, ButTheyRefuseNoNewWriteToAnotherRangeNorAnOldOneThatNobodyOvertook) {
+  for (Duration delay = 0ms; delay < 500ms; delay += 35ms) {
+    SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
+    for (const bool is_old : {false, true}) {
+      Stage stage;
+      stage.AddARange({"memory-2", "memory-3", "memory-4"});
+      if (is_old) stage.HoldTheClientsBytes();
+      stage.Freeze({3, 4}, 300ms);
+      stage.Pass(delay);
+      EXPECT_EQ(is_old ? stage.WriteAlone() : stage.WriteBehindAnother(), Status::Code::kOk);
+    }
+  }
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {
