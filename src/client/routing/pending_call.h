@@ -68,6 +68,7 @@ class PendingCall {
     uint64_t lease_period = 0;
     size_t size = 0;                      // With its likely answer.
     const PendingCall* before = nullptr;  // Its attempt is to reach the lane first.
+    bool is_urgent = false;               // It cannot wait behind other keys' calls.
   };
 
   explicit PendingCall(Patience patience) : patience_(patience) {}

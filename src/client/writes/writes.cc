@@ -178,7 +178,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
       timing_ = Timing::kResent;
       writes_.resent_size_ += operations_.size();
     }
-    needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_};
+    needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_, in_doubt()};
     return true;
   }
 
