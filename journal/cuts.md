@@ -78,6 +78,13 @@ A reader therefore stops before the first such change, takes a cut, and reads up
 
 The price is that one range without an owner stops a reader's batches, and that a reader far behind gets one very long batch.
 
+### Readers of 0.4.1
+
+They know no batches, and marked each group's share as a whole transaction. The request had a flag to stop before a share, so an old reader looked like a new one inside a batch. A reader now says either that it stops or that it passes. One that says neither is refused at the first share, with the advice to upgrade, and its cursor stays good.
+
+Giving it the right answer is not possible, since its library sets the marks. Refusing all old readers would stop those that never meet such a transaction.
+An old backup reads from cut to cut, so by reading its points were whole. But it sends the same calls as a program that shows each page, and it gets no cut under steady transfers. So it is refused too. The code is `kDenied`, on which it exits. On `kInvalid` it would have begun one base after another.
+
 ## The order of a connection's writes
 
 An owner orders the writes of one chain. A transaction's other groups know nothing of that chain, so the client holds a write back until the earlier ones that share a group with it are answered.

@@ -190,8 +190,8 @@ void FeedReading::Ask(size_t part, size_t size_max, std::optional<size_t> turn) 
   awaited_size_ += size;
   const uint64_t count =
       std::min(RoomBelow(limit_, changes_.size()), ReadFeed::kSizeMax / sizeof(Change));
-  const ReadFeed request{asked.keys,     asked.place,      asked.since,           head, count, size,
-                         UntilOf(asked), {!is_in_batch()}, /*wants_times=*/{true}};
+  const ReadFeed request{asked.keys,     asked.place,     asked.since,           head, count, size,
+                         UntilOf(asked), {is_in_batch()}, /*wants_times=*/{true}};
   const bool may_be_past = request.until && request.until->stream != asked.place.stream &&
                            !reads_.feed_order().Leads(asked.place, *request.until);
   may_be_past ? Scout(calls_.back(), request, asked.place) : Send(calls_.back(), request);
@@ -209,7 +209,8 @@ void FeedReading::Scout(Call& call, const ReadFeed& request, const wire::FeedPla
                       .since = request.since,
                       .count_wanted = ReadFeed::kSizeMax,
                       .size_wanted = ReadFeed::kSizeMax,
-                      .until = request.until};
+                      .until = request.until,
+                      .passes_links = {true}};
   auto on_step = [this, &call, request, passed = std::move(passed)](const auto& result,
                                                                     Link* /*link*/) {
     if (!result.ok()) return OnAnswer(call, result);

@@ -125,10 +125,11 @@ struct ReadFeed {
   uint64_t size_wanted = 0;
   // Where the reader will stop, in this stream or in one that it leads to.
   std::optional<FeedPlace> until;
-  // It stops before the first trace of a transaction across groups among its keys.
-  Since<14, bool, IfUnknown::kOmit> stops_at_link;
+  // A link is a trace of a transaction across groups among its keys. It stops before the first,
+  // unless it is reading a batch. A reader that says neither knows no batches, and gets kDenied.
+  Since<14, std::optional<bool>, IfUnknown::kOmit> passes_links;
   Since<14, bool, IfUnknown::kOmit> wants_times;
-  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, stops_at_link,
+  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, passes_links,
               wants_times)
 
   // Checks the marks that are given for the place `from`, and returns the one to go on with, or 0

@@ -80,7 +80,8 @@ class ChangeFinder {
       if (full()) return Step::kStop;
       log::Entry entry;
       if (!coder.Get(reader, entry)) return Step::kMalformed;
-      const bool may_stop = read_.stops_at_link.value && entry.is_linked() && index >= had_count;
+      const bool may_stop =
+          read_.passes_links.value != true && entry.is_linked() && index >= had_count;
       if (may_stop && LocksKeys(entry)) return StopAtLink();
       bool is_first = true;
       for (uint32_t i = 0; i < entry.write.mutation_count; ++i) {

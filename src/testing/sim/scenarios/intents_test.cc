@@ -344,6 +344,33 @@ TEST_F(Intents, TheFeedGivesNoLaterWriteOfAGroupBeforeADeliveryToIt) {
   EXPECT_THAT(batch, testing::Contains("x{g}1"));
 }
 
+TEST_F(Intents, AReaderThatKnowsNoBatchesIsToldToUpgrade) {
+  const Bounds keys{"a", "m"};
+  ASSERT_TRUE(scene_.Call(wire::PollFeed{"a", keys, wire::PollFeed::Purpose::kPrepare}));
+  const std::vector<Steps> of_home_and_of_part = {Payment(3), {Add("a", 1), Add("x", -1)}};
+  for (const Steps& steps : of_home_and_of_part) {
+    const auto now = scene_.Call(wire::Hold{.key = "a"}).value().at;
+    const auto opened = scene_.Call(wire::OpenFeed{keys, now}).value();
+    wire::ReadFeed read{.interval = keys,
+                        .from = opened.place,
+                        .since = opened.since,
+                        .count_wanted = 100,
+                        .size_wanted = kMiB};
+    scene_.Put("b", "plain");
+    read.from = scene_.Call(read).value().next;
+    ASSERT_EQ(scene_.Write(steps), Code::kOk);
+    scene_.Pass(100ms);
+    std::string refusal;
+    scene_.BeginCall(read, [&](const auto& result) {
+      if (result.code == rpc::Code::kDenied) refusal = result.detail;
+    });
+    scene_.Pass(100ms);
+    EXPECT_THAT(refusal, testing::HasSubstr("upgrade"));
+    read.passes_links = {false};
+    EXPECT_TRUE(scene_.Call(read).value().at_link.value);
+  }
+}
+
 TEST_F(Intents, ThoseThatLastAreReportedAndHoldUpAPurge) {
   EXPECT_EQ(BeginUndelivered({{Kind::kErase, "x"}, Add("a", 1)}, 5s).code, Code::kOk);
   EXPECT_FALSE(scene_.Call(wire::PreparePurge{scene_.first.range.id}));
