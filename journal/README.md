@@ -30,6 +30,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Which replica answers a cold lookup](declining-cold-lookups.md)
 - [Snapshots that leave writers alone](snapshots.md)
 - [Reads and order beside transactions across groups](cuts.md)
+- [Transactions that a recovery cuts](cut-transactions.md)
 - [A question about a route made flushes half as large again](probes-and-floors.md)
 
 ## The store

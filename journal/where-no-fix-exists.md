@@ -71,7 +71,11 @@ So more witnesses or a longer wait only move the bound. The first correction wou
 
 ## Held writes beside two silent memory nodes
 
-No rule both refuses every write that a partition with two memory nodes has held, and refuses none for two that stall. [The entry on missed copies](missed-copies.md#two-promises-that-exclude-each-other) has the two runs. Its author wrote the argument, and nobody else has checked it.
+No rule both refuses every write that a partition with two memory nodes has held, and refuses none for two that stall. [The entry on missed copies](missed-copies.md#two-promises-that-exclude-each-other) has the two runs. Two other readers (models) have checked it. Weir refuses such writes, so this costs no right answer.
+
+## A transaction of which a recovery loses one share
+
+[Its entry](cut-transactions.md#what-no-fix-can-reach) has the argument. A second reader (a model) has checked it.
 
 ## A clone that is not declared
 

@@ -1,5 +1,6 @@
 #include "control/recovery/reopening.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "common/base/check.h"
@@ -261,6 +262,7 @@ void PlanParts(Look& look, const RangeView& view, const Bounds& keys, const Clos
         Reopening{part.keys, given_up, std::move(take), SourceOf(view, part),
                   part.latest != nullptr ? part.latest->summary->damage : "", BytesOf(part)});
     added.disputed = DisputedKeys(part);
+    if (part.latest != nullptr) added.whole_until = part.latest->summary->whole_until.value;
     if (added.take.ok()) added.cramped = CrampedReplicas(look.survey, *added.take, added.bytes);
   }
   reopenings.back().sealed_above = SealedAbove(look, keys.end);
@@ -357,18 +359,25 @@ absl::Status CheckAllCanBeReopened(const ClusterState& state, const Survey& surv
   return absl::OkStatus();
 }
 
-std::string CutTransactions(const Bounds& keys, const Survey& survey) {
+std::string CutTransactions(const Reopening& reopening, const Survey& survey, UnixMs now) {
+  std::string bound = " Any transaction across groups that wrote to it";
+  // One that is still to come shows a wrong clock.
+  if (reopening.whole_until != 0 && reopening.whole_until <= now) {
+    bound += fmt::format(" and had no answer by {:%FT%TZ}",
+                         fmt::gmtime(static_cast<std::time_t>(reopening.whole_until / 1000)));
+  }
+  bound += " may be left in part.";
   std::string lines;
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
     for (const wire::OwnedRange& range : lane.reply->ranges) {
       for (const auto& [own_key, other_key] : range.stuck_transactions.value) {
-        if (keys.Contains(other_key))
+        if (reopening.bounds.Contains(other_key))
           lines += fmt::format("\n  {} with {}", Printable(other_key), Printable(own_key));
       }
     }
   }
-  return lines.empty() ? "" : " It may cut these transactions, which were under way:" + lines;
+  return lines.empty() ? bound : bound + " These were still under way:" + lines;
 }
 
 bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys) {

@@ -304,16 +304,29 @@ TEST_F(LoneCopyTest, WaitsForTheNodeThatReplacedItAndNamesIt) {
   EXPECT_THAT(Plan().at(0).given_up, testing::Contains("m5"));
 }
 
+Reopening Of(const Bounds& keys, UnixMs whole_until = 0) {
+  return {.bounds = keys, .take = wire::Take{}, .whole_until = whole_until};
+}
+
 TEST(CutTransactions, AreThoseThatWaitForTheKeys) {
   wire::OwnedRange range;
   range.stuck_transactions.value = {{"x", "b\n"}, {"y", "n"}};
   Survey survey;
   survey.lanes.resize(2);
   survey.lanes[1].reply = wire::Report::Reply{.ranges = {range}};
-  EXPECT_EQ(CutTransactions({"o", "p"}, survey), "");
-  EXPECT_EQ(CutTransactions({"a", "m"}, survey),
-            " It may cut these transactions, which were under way:\n  " + Printable("b\n") +
-                " with \"x\"");
+  EXPECT_THAT(CutTransactions(Of({"o", "p"}), survey, 0), testing::EndsWith("in part."));
+  EXPECT_THAT(CutTransactions(Of({"a", "m"}), survey, 0),
+              testing::EndsWith("under way:\n  " + Printable("b\n") + " with \"x\""));
+}
+
+TEST(CutTransactions, AreBoundedByTheCopysTimeUnlessThatIsUnknownOrAhead) {
+  constexpr UnixMs kNow = 86'401'999;
+  EXPECT_THAT(CutTransactions(Of({}, kNow), {}, kNow),
+              testing::HasSubstr("had no answer by 1970-01-02T00:00:01Z may"));
+  for (const UnixMs time : {UnixMs{0}, kNow + 1}) {
+    EXPECT_EQ(CutTransactions(Of({}, time), {}, kNow),
+              " Any transaction across groups that wrote to it may be left in part.");
+  }
 }
 
 }  // namespace

@@ -503,7 +503,8 @@ wire::ReplicaSummary Replica::Summary() {
       .join_end = std::move(join_end),
       .swapping = logged.swapping,
       .credence = std::move(credence),
-      .witnesses = {logged.witnesses}};
+      .witnesses = {logged.witnesses},
+      .whole_until = {contents_->state().WholeUntil()}};
 }
 
 }  // namespace weir::replica

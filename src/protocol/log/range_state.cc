@@ -97,6 +97,7 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   if (!adds_keys) {
     state.feed = {};  // It follows a recovery, which may have lost what readers have had.
     state.secondary = state.secondary.RecoveredIn(state.history.epoch());
+    if (retries.horizon != 0) state.retries.Forget(retries.horizon);
     return true;
   }
   state.feed.Join(join.feed, NewStream(state));
@@ -209,6 +210,14 @@ Epoch RangeState::SettledEpoch() const {
       2 * Record::kHeaderSize + Encoded(Start{history.epoch()}, Replicas{range.replicas}).size();
   if (position() > terms.back().start + opening_size) return history.epoch();
   return terms.size() > 1 ? terms[terms.size() - 2].epoch : 0;
+}
+
+// One that was answered before some write of this log was sent has its decision or its intent here.
+UnixMs RangeState::WholeUntil() const {
+  uint64_t number = std::max(retries.HighestUpTo(UINT64_MAX), retries.horizon());
+  for (const IntentId id : intents.ids())
+    number = std::min<uint64_t>(number, intents.At(id).number);
+  return number / (1ms / 1ns);
 }
 
 std::string RangeState::Serialize() const {

@@ -96,6 +96,9 @@ struct RangeState {
   // The last epoch whose bounds are final in this log. A recovery begins with its start and its
   // replicas, and only its third record splits off the keys that it leaves alone.
   Epoch SettledEpoch() const;
+  // This log has its whole share of each transaction that was answered by then, if the clients'
+  // clocks are right. 0 if it cannot tell.
+  UnixMs WholeUntil() const;
   // Null if the snapshot has none here.
   const Pin* FindPin(uint64_t snapshot) const;
 };

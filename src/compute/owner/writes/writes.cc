@@ -243,8 +243,8 @@ bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
   } else if (write.role == Attempt::Role::kFinish) {
     return false;
   } else if (const uint64_t floor = retries.FloorOf(write.client); write.number < floor) {
-    // A client that only passed a floor which trails by far would soon be below it again.
-    const Fixed64 next_floor = std::max(floor, horizon_.HighestByClock());
+    // The client goes on one lag above this, which is the owner's time if that passes the floor.
+    const Fixed64 next_floor = floor <= lane_.loop.WallTime() ? horizon_.HighestByClock() : floor;
     lane_.replies.Fail(write.to, Code::kStaleNumber, Encoded(next_floor));
   } else if (AwaitsPredecessor(write)) {
     lane_.replies.Fail(write.to, Code::kOutOfOrder);
