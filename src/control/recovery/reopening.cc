@@ -38,6 +38,7 @@ struct Look {
   bool may_start_empty = true;
   bool may_take_disputed = true;
   Epoch epoch = HighestEpoch(state, survey, cluster_view) + kEpochLeap;
+  log::Phase phase = LatestPhase(state, survey);
   std::vector<Bounds> gaps = Gaps(cluster_view);
   Placement placement{state, survey};  // With the copies that are planned so far.
 };
@@ -193,6 +194,7 @@ absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Clo
     if (inventory.reply) take.surveyed.push_back(node);
   }
   take.others_retired = {true};
+  take.phase = {look.phase};
   WEIR_TRY(Place(look, view, closure.absent, BytesOf(part), take));
   return take;
 }

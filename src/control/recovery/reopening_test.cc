@@ -39,6 +39,17 @@ TEST_F(ReopeningTest, ARangeGetsANewIdAlsoIfACopyIsLeft) {
   EXPECT_EQ(FirstTake().donor, "m0");
 }
 
+TEST_F(ReopeningTest, ARangeIsFoundedInTheLatestPhaseThatEtcdOrAnOwnerKnows) {
+  const log::Phase hint{2, log::Phase::Kind::kShown, "primary"};
+  ASSERT_TRUE(state.Apply(kPhaseKey, ToValue(hint), 0).ok());
+  EXPECT_EQ(FirstTake().phase.value, hint);
+  state.routes[1].range.bounds.end = "m";
+  const log::Phase promoted{9, log::Phase::Kind::kWritable, "primary", 100};
+  survey.lanes.emplace_back().reply.emplace().ranges.push_back(
+      {.route = {{2, {"m", ""}, {"m3", "m4", "m5"}}, 5}, .phase = {promoted}});
+  EXPECT_EQ(FirstTake().phase.value, promoted);
+}
+
 TEST_F(ReopeningTest, KeysStartEmptyOnlyOnTheWordThatNoNodeIsUnlisted) {
   const auto plan = [&] {
     return PlanReopenings(state, survey, ClusterView::Draw(state, survey), "",

@@ -123,7 +123,8 @@ Replica* CallServer::Find(RangeId range) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
-  if (request.found && (request.found->id != request.range || request.found->bounds.empty())) {
+  if (request.found && (request.found->id != request.range || request.found->bounds.empty() ||
+                        request.phase.value.kind > log::Phase::Kind::kHidden)) {
     return server_.Fail(to, Code::kInvalid, "the range to found is malformed");
   }
   // The caller would depose an owner, and then be unable to read the log.
@@ -132,6 +133,8 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     return server_.Fail(to, Code::kUnsupported,
                         "the cluster's level needs a later release of the compute node");
   }
+  if (request.phase.value.number != 0 && level < log::kSecondaryLevel)
+    return server_.Fail(to, Code::kRetry, "its folders have yet to reach the cluster's level");
   Replica& replica = node_.Obtain(request.range);
   const std::lock_guard lock(replica);
   wire::Fence::Reply reply;

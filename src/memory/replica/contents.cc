@@ -219,7 +219,8 @@ std::string Contents::Copy(Position from, Position to, size_t size_wanted) const
   return records;
 }
 
-std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& range) const {
+std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& range,
+                                          const log::Phase& phase) const {
   const Bounds& wanted = range.bounds;
   if (saved.applied() < tail_.start()) return std::nullopt;
   log::RangeState& last = saved.state_;
@@ -267,7 +268,8 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   state.deadline_min = last.deadline_min;
   state.deadline_max = last.deadline_max;
   state.deadlines = last.deadlines;
-  state.secondary = last.secondary.RecoveredIn(range.joined);
+  state.RecoverIn(last.secondary.phase);
+  state.RecoverIn(phase);
   return Contents(std::move(state), std::move(tree));
 }
 

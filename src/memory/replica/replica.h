@@ -257,9 +257,9 @@ class Replica {
   Contents Open(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   void Become(Contents contents, wire::Standing standing);
   void EndDiscards(bool durable);
-  void Found(const Descriptor& range);
+  void Found(const Descriptor& range, const log::Phase& phase);
   // It stays empty if the ancestor's copy cannot give it the keys, or not yet.
-  void FoundFrom(RangeId ancestor, const Descriptor& range);
+  void FoundFrom(RangeId ancestor, const Descriptor& range, const log::Phase& phase);
   void Promise(Epoch epoch);
   void JournalPromise();
   void PassOnDispute(const Bounds& keys);

@@ -168,6 +168,12 @@ RangeState RangeState::Found(const Descriptor& range) {
   return {.range = range, .history = {.terms = {History::Term{}}}};
 }
 
+void RangeState::RecoverIn(const Phase& phase) {
+  if (phase.number <= secondary.phase.number) return;
+  RaiseLevel(*this, kSecondaryLevel);
+  secondary = Secondary{phase}.RecoveredIn(range.joined);
+}
+
 std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   Reader reader(bytes);
   uint8_t version = 0;

@@ -50,6 +50,9 @@ struct RangeState {
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);
 
+  // For a range that a recovery founds: enters that phase as spoiled, unless it has come as far.
+  void RecoverIn(const Phase& phase);
+
   static std::optional<RangeState> Parse(std::string_view bytes);
   std::string Serialize() const;
 

@@ -482,8 +482,10 @@ struct Take {
   std::string end_below;
   // With `surveyed`: no other memory node can come back, as the recovery has retired them.
   Since<14, bool> others_retired;
+  // With `found` and `accept_loss`: the cluster's latest. The range begins in none before it.
+  Since<14, log::Phase> phase{};
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
-              ancestor_joined, sole_copy, surveyed, end_below, others_retired)
+              ancestor_joined, sole_copy, surveyed, end_below, others_retired, phase)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts

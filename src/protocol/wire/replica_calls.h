@@ -119,8 +119,10 @@ struct Fence {
   bool wants_room = false;  // The caller means to append to the log.
   // The highest that the caller knows. A node at a higher one promises nothing: kUnsupported.
   uint32_t known_level = kKnownLevel;
+  // With `found`, as in Take. kRetry unless the node has the level that it needs.
+  Since<14, log::Phase> phase{};
   WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial,
-              wants_room, known_level)
+              wants_room, known_level, phase)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.

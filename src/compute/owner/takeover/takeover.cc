@@ -202,6 +202,11 @@ void Takeover::Ask(const Names& nodes) {
         (take_.donor.empty() ? Has(take_.range.replicas, node) : node == take_.donor)) {
       fence.found = take_.range;
       fence.ancestor = take_.ancestor;
+      fence.phase = take_.phase;
+      if (fence.phase.value.number != 0) {
+        lane_.PeerNamed(node).calls().Call(wire::RaiseLevel{log::kSecondaryLevel},
+                                           [](const auto& /*result*/) {});
+      }
     }
     if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
     fence.wants_room = true;
