@@ -195,8 +195,10 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   } else {
     return ExpireOnceConfirmed(to);
   }
+  // A backup pays several round trips for each page of its base.
+  const bool is_long = !latest || request.party.value == wire::kBystander;
   const wire::ReadRows read{
-      {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
+      {.at = reply.at.position}, part, request.limit, request.reverse, is_long};
   // A later owner may have closed the snapshot.
   const Confirm confirm = latest || request.snapshot != 0 ? Confirm::kYes : Confirm::kNo;
   const bool checks_time = latest && pass == Pass::kFirst && time_.AnyMayHavePassed();

@@ -57,7 +57,17 @@ PointLoader::~PointLoader() {
 absl::Status PointLoader::Load(const Contents& contents, const Bounds& stretch,
                                Progress* progress) {
   session_.Refresh();
-  std::deque<Bounds> replaced = phase_.anew ? std::deque{stretch} : ReplacedIn(contents, stretch);
+  std::deque<Bounds> replaced;
+  if (phase_.anew) {
+    // An empty stretch is read once, and not for each page amid its writes.
+    const absl::Status read = session_.ReadLoaded(stretch, [&](const wire::StoredRow& held) {
+      replaced.push_back({std::string(held.key), stretch.end});
+      return absl::AlreadyExistsError("");
+    });
+    if (replaced.empty()) WEIR_TRY(read);
+  } else {
+    replaced = ReplacedIn(contents, stretch);
+  }
   Merger merger(contents, stretch, phase_.anew ? Merger::Deletes::kOmit : Merger::Deletes::kGive);
   for (Bounds page{stretch.start};; page.start = page.end) {
     const absl::StatusOr<Rows> found = merger.NextPage();
