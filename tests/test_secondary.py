@@ -1,5 +1,6 @@
 """weir restore --follow, weir promote and weir demote, on two real clusters."""
 
+import base64
 import contextlib
 import itertools
 import shutil
@@ -13,7 +14,7 @@ from threading import Event
 import pytest
 import redis
 
-from admin import differences, everything, starts, write
+from admin import differences, everything, post_to_etcd, starts, write
 from background import in_background
 from cluster import CRASH, LONG_LEASE, WEIR
 from conftest import managed_cluster
@@ -118,6 +119,9 @@ def test_a_planned_switch_loses_nothing_and_is_reversed(primary, secondary, tmp_
             secondary.run("promote", there, "--at-least", rfc3339(last + 1), check=False))
         said = secondary.run("promote", there, "--at-least", rfc3339(last)).stderr
         assert time_after("at the point", said) == last and following.process.wait(60) == 0
+        assert "may still take writes" in said and "does not run" in said
+        assert "before --at-least" in refusal(
+            secondary.run("promote", there, "--at-least", rfc3339(last + 1), check=False))
     assert not differences(everything(second), everything(first))
     assert "promoted" in refusal(secondary.run("restore", there, "--follow", check=False))
 
@@ -134,8 +138,10 @@ def test_a_planned_switch_loses_nothing_and_is_reversed(primary, secondary, tmp_
             secondary.run("demote")
     primary.run("promote", back)
     assert not differences(everything(first), everything(second))
+    # Processes that are still started for the first direction.
+    with Backup(primary, there).running():
+        wait_until(lambda: not (there / "promoted").exists())
     assert first.set("writable", 1) and not primary.status()["read_only"]
-    # A process that is still started for the first direction.
     assert "not empty" in refusal(secondary.run("restore", there, "--follow", check=False))
 
 
@@ -153,6 +159,13 @@ def test_a_restore_that_was_paused_amid_a_load_writes_nothing_after_a_promotion(
         assert "no whole point" in refusal(secondary.run("promote", "--as-is", check=False))
         secondary.run("promote", folder)
         assert not differences(everything(client), filler(1))
+        with backup.running():
+            wait_until(lambda: "has been demoted" in secondary.run("promote", folder).stderr)
+            assert_read_only(primary.patient())
+            # It heeds a promotion only once.
+            primary.run("promote")
+            secondary.run("promote", folder)
+        assert primary.patient().set("again", 1)
         rows = {key: b"own" for key in filler(1)}
         write(client, rows)
         secondary.down()
@@ -233,6 +246,43 @@ def test_it_loads_anew_after_a_gap_and_after_a_recovery(primary, secondary, tmp_
             assert following.log.read_text().count("all keys anew") == 3
 
 
+def lose_and_recover(cluster, nodes):
+    for name in nodes:
+        cluster.kill(name)
+    for name in nodes:
+        shutil.rmtree(cluster.node(name)["data_dir"])
+        cluster.start(name)
+    wait_until(lambda: "accept-loss" in str(cluster.status()["problems"]))
+    cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")
+
+
+def phase_in_etcd(cluster):
+    reply = post_to_etcd(cluster, "kv/range", {"key": base64.b64encode(b"/weir/phase").decode()})
+    return "".join(base64.b64decode(entry["value"]).decode() for entry in reply.get("kvs", []))
+
+
+def assert_hidden(cluster, key):
+    assert_read_only(cluster.patient(), key)
+    with pytest.raises(redis.ResponseError, match="BUSY.*no whole point"):
+        cluster.redis().get(key)
+
+
+def test_it_stays_a_secondary_although_no_copy_of_any_key_is_left(primary, secondary, tmp_path):
+    primary.patient().set("z", "precious")
+    with Backup(primary, tmp_path / "backup").running() as backup:
+        with following_of(backup, secondary):
+            wait_until(lambda: shown_point(secondary))
+    wait_until(lambda: primary.status()["cluster_id"] in phase_in_etcd(secondary))
+    lose_and_recover(secondary, ["memory-0", "memory-1", "memory-2"])
+    assert_hidden(secondary, "z")
+    for name in ("memory-0", "memory-1", "memory-2", "compute-0", "compute-1"):
+        secondary.kill(name)
+    secondary.up()
+    assert_hidden(secondary, "z")
+    secondary.run("promote", backup.folder)
+    assert everything(secondary.patient()) == {b"z": b"precious"}
+
+
 def test_a_recovery_amid_a_shared_load_is_mended(primary, new_cluster, tmp_path):
     secondary, rows = new_cluster, {b"a": b"precious", b"z": b"precious"}
     write(primary.patient(), rows)
@@ -241,13 +291,8 @@ def test_a_recovery_amid_a_shared_load_is_mended(primary, new_cluster, tmp_path)
     with Backup(primary, tmp_path / "backup").running() as backup, \
             following_of(backup, secondary, "--start=m") as first:
         wait_until(lambda: "no process has loaded" in first.log.read_text())
-        for name in upper:
-            secondary.kill(name)
-        for name in upper:
-            shutil.rmtree(secondary.node(name)["data_dir"])
-            secondary.start(name)
-        wait_until(lambda: "accept-loss" in str(secondary.status()["problems"]))
-        secondary.run("recover", "--accept-loss", "--no-unlisted-nodes")
+        lose_and_recover(secondary, upper)
+        assert_hidden(secondary, "z")
         with following_of(backup, secondary, "--end=m"):
             wait_until(lambda: shown_point(secondary))
             secondary.run("promote", backup.folder)

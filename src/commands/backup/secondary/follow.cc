@@ -7,6 +7,7 @@
 #include "commands/backup/secondary/phases.h"
 #include "commands/backup/secondary/point_loader.h"
 #include "commands/backup/secondary/points_to_load.h"
+#include "commands/backup/secondary/promotion_notice.h"
 #include "commands/backup/stretches.h"
 #include "common/base/units.h"
 
@@ -60,7 +61,8 @@ class Conductor {
 
   absl::Status Step() {
     const bool is_loading = phase().kind == Kind::kLoading;
-    if (phases_.is_spoiled()) return ChooseNext();
+    if (phases_.is_spoiled() || (is_loading && phase().target < options_.at_least))
+      return ChooseNext();
     if (is_loading && phases_.first().HasLoaded(Bounds{})) {
       return phases_.Propose({.kind = Kind::kHidden,
                               .primary = phase().primary,
@@ -219,6 +221,20 @@ absl::Status CheckFollows(const Phase& phase, const std::string& primary, const 
           : "the cluster has been promoted, and takes nothing more from a backup");
 }
 
+// Says what has become of it. The promotion stands in any case.
+std::string StopOldPrimary(const Phase& phase, const Target& target, const Options& options,
+                           WorkerPool& worker_pool) {
+  const Folder folder(options.path, worker_pool);
+  const bool has_its_folder =
+      !options.path.empty() && PrimaryOf(folder, target).value_or("") == phase.primary;
+  const absl::Status stopped = has_its_folder
+                                   ? TellOldPrimary(folder, phase.point, worker_pool)
+                                   : absl::NotFoundError("it is told only through its folder");
+  if (stopped.ok()) return "The old primary has been demoted.";
+  return fmt::format("The old primary may still take writes, unless you have demoted it: {}.",
+                     std::string(stopped.message()));
+}
+
 }  // namespace
 
 Summary Follow(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
@@ -266,7 +282,13 @@ Summary Promote(const control::Access& access, const Options& options, WorkerPoo
   WEIR_TRY(conductor.Run(std::string(phase.primary)));
   if (phase.read_only()) return absl::AbortedError("the cluster has been demoted meanwhile");
   if (phase.point == 0) return "The cluster is writable again.";
-  return fmt::format("Promoted at the point {}. The cluster is writable.", FormatTime(phase.point));
+  if (phase.point < options.at_least) {
+    return absl::FailedPreconditionError(
+        fmt::format("an earlier promotion has ended at the point {}, which is before --at-least",
+                    FormatTime(phase.point)));
+  }
+  return fmt::format("Promoted at the point {}. The cluster is writable. {}",
+                     FormatTime(phase.point), StopOldPrimary(phase, *target, options, worker_pool));
 }
 
 Summary Demote(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
@@ -277,8 +299,7 @@ Summary Demote(const control::Access& access, const Options& options, WorkerPool
   WEIR_TRY(primary.status());
   Phases phases(*target, worker_pool);
   WEIR_TRY(phases.Refresh());
-  while (!phases.phase().read_only() || (!primary->empty() && phases.phase().primary != *primary))
-    WEIR_TRY(phases.Propose({.kind = Kind::kShown, .primary = *primary}));
+  WEIR_TRY(phases.Demote(*primary));
   if (primary->empty()) return "The cluster is read-only.";
   return fmt::format("The cluster is read-only. `weir restore {} --follow` will replace its keys.",
                      ShellWord(options.path));

@@ -11,6 +11,12 @@ absl::Status Phases::Propose(log::Phase next) {
   return Enter(std::move(next), std::nullopt);
 }
 
+absl::Status Phases::Demote(const std::string& primary) {
+  while (!phase().read_only() || (!primary.empty() && phase().primary != primary))
+    WEIR_TRY(Propose({.kind = log::Phase::Kind::kShown, .primary = primary}));
+  return absl::OkStatus();
+}
+
 absl::Status Phases::Enter(log::Phase phase, std::optional<Bounds> loaded) {
   WEIR_TRY(AskFirst({.phase = std::move(phase), .loaded = std::move(loaded)}));
   while (spread_number_ != first_.phase.number) {

@@ -17,6 +17,8 @@ class Phases {
   absl::Status Refresh() { return Enter({}, std::nullopt); }
   // It comes next, unless another was quicker.
   absl::Status Propose(log::Phase next);
+  // Makes the cluster read-only, and binds it to that primary unless the id is empty.
+  absl::Status Demote(const std::string& primary);
   absl::Status NoteLoaded(const Bounds& keys) { return Enter(phase(), keys); }
 
   const log::Phase& phase() const { return first_.phase; }
