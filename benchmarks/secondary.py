@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times a secondary cluster under a checked load: the base, the first load, the lag and a promotion.
+"""Times a secondary cluster under a checked load: its base, first load, lag and promotion.
 
 The backup and the restore are killed under that load, as in a disaster. The promoted cluster is
 then compared with the backup's point.
@@ -31,6 +31,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--json-values", action="store_true", help="values that compress")
     parser.add_argument("--feed-retention", default="1min",
                         help="the primary keeps three copies of all changes for so long")
+    parser.add_argument("--jobs", type=int, default=4, help="of the backup")
     parser.add_argument("--seconds", type=int, default=20, help="for which the lag is sampled")
     parser.add_argument("--patience", type=int, default=3600, help="seconds for each stage")
     parser.set_defaults(rate=150_000, keys=3_000_000, compute_lanes=2, pool_size="2GiB")
@@ -92,7 +93,7 @@ def run_until_promoted(flags: argparse.Namespace, folder: Path, secondary: Clust
             result = stack.enter_context(background_bench(
                 primary, rate=flags.rate, keys=flags.keys, settle="0s",
                 value_size=flags.value_size, **values))
-        backup = Backup(primary, folder, "--rate=0")
+        backup = Backup(primary, folder, "--rate=0", f"--jobs={flags.jobs}")
         backup.start()
         stack.callback(backup.kill)
         with stage("The base", folder):
