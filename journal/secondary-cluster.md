@@ -67,6 +67,45 @@ The flag was cleared, and the cluster was promoted without those keys.
 
 Keeping the flag through one more phase would not do, since a paused process can bring an older phase first. So the mark is now the epoch of the recovery, and a phase clears only the marks that its proposer had seen.
 
+## A range that is recovered without any copy
+
+The state lives in the ranges' logs, so a range whose copies were all lost came back without it: empty, and writable. Reads said that its keys were absent, and writes were acknowledged and then wiped by the next load.
+A copy from before the cluster became a secondary did the same. The rule now is that **a recovery founds a range in the cluster's latest phase**, marked as spoiled.
+
+| Way | Verdict |
+| --- | --- |
+| `weir recover` carries the phase to the range afterwards | The range serves in between, and for ever if the command dies. |
+| The new owner logs the phase behind its start record | A take-over may cut the log between the two. The record also needs level 3, which is never logged among the opening records. |
+| Owners obey a key in etcd | That is a second source of truth on each request, and a node that starts without etcd lacks it. |
+| **The order names the phase, and the replicas found the range in it** | The range never exists without it. |
+
+The command learns the phase from the ranges that are served. On three memory nodes, though, the loss of one range is the loss of all. So the planner keeps a hint in etcd, which it writes only when the cluster's role changes.
+The highest number wins, so a stale hint never takes a copy back. At worst it makes an empty range of a promoted cluster read-only, until `weir promote` runs again.
+
+We thought of adding a leap to the hint's number, so that no paused process could hold a later phase. But a stale hint would then beat the copies of a promoted cluster, and have them overwritten.
+
+What is left:
+
+- With no range served and etcd wiped too, or within a planner's look of the cluster becoming a secondary, nothing knows. A range without a copy is then writable until the next point.
+- After the loss of all ranges the numbers go on from the hint's. A process that was paused before that loss, and wakes only after a promotion, may carry its higher phase in. We found this by reading.
+
+## The old primary
+
+After a promotion, an old primary that still ran took writes until someone demoted it. The clusters share only the folder, and the primary's backup reads that ten times a second anyway.
+
+| Way | Verdict |
+| --- | --- |
+| The primary takes writes only under a lease from the folder | It is the only way that is certain. But then the loss of the secondary's region, or of the backup's process, stops the primary, and safety rests on clocks. |
+| `weir promote` refuses while the backup advances | It does nothing for a region that comes back later, which is the usual case. |
+| The notice goes first, and the promotion waits for a last point | That would lose nothing. But a promotion that then fails leaves no cluster writable, and a planned switch already loses nothing. |
+| **`weir promote` leaves a notice afterwards, the backup demotes its cluster, and the command says whether it has** | Chosen |
+
+The backup marks the notice as heeded, so it acts once, and an operator can make the cluster writable again. It drops a notice that is older than the point at which its own cluster was last promoted. Otherwise a switch there and back would end with a demotion.
+
+The price is that a rehearsal with the real folder makes the real primary read-only. For a ledger that is the lesser harm, and `weir promote --as-is` leaves no notice.
+
+**No fix reaches** a primary that is cut off from the folder, or whose backup is down: from the secondary's side it looks just like a dead one. Nor can the writes between the last point and the demotion be saved, or those between a region's return and its backup's start.
+
 ## How far it lags
 
 `benchmarks/secondary.py` runs both clusters, the load, the backup and the restore on one 32-core machine, with files in memory. Each cluster has two compute and three memory nodes. Values have 300 bytes. Each row is one run.
