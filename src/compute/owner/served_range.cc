@@ -425,7 +425,7 @@ wire::OwnedRange ServedRange::Report() const {
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
-                          .joinable = MayBeSealed(log_.state()),
+                          .joinable = IsJoinable(log_.state()),
                           .level = log_.state().level,
                           .time_lead_ms = time_.GuessLead(),
                           .time_lag_ms = time_.GuessLag(),

@@ -188,7 +188,8 @@ TEST_F(Intents, TheNextOwnerOfTheHomeDelivers) {
 
 TEST_F(Intents, BothTablesGoThroughSplitsAndBarAJoin) {
   const Route home = scene_.Call(wire::Split{"0"}).value();
-  EXPECT_EQ(BeginUndelivered(Payment(3), 500ms).code, Code::kOk);
+  // A join waits for a second, and the splits come in the rest of the time.
+  EXPECT_EQ(BeginUndelivered(Payment(3), 1500ms).code, Code::kOk);
   EXPECT_FALSE(scene_.Call(wire::Join{home.range.id}));
   ASSERT_TRUE(scene_.Call(wire::Split{"9"}));
   scene_.TellSecondCompute(wire::Split{"w"});
@@ -196,6 +197,19 @@ TEST_F(Intents, BothTablesGoThroughSplitsAndBarAJoin) {
   scene_.Pass(100ms);
   EXPECT_EQ(states_.size(), 5);
   EXPECT_EQ(CountLeft(), 0);
+}
+
+TEST_F(Intents, AJoinWaitsForAGapBetweenThem) {
+  const Route home = scene_.Call(wire::Split{"0"}).value();
+  EXPECT_EQ(BeginUndelivered(Payment(3), 100ms).code, Code::kOk);
+  const auto status = scene_.Call(wire::Report{}).value();
+  const auto range = std::ranges::find(status.ranges, home.range.id,
+                                       [](const auto& served) { return served.route.range.id; });
+  ASSERT_NE(range, status.ranges.end());
+  EXPECT_TRUE(range->joinable);
+  EXPECT_TRUE(scene_.Call(wire::Join{home.range.id}));
+  EXPECT_EQ(scene_.Get("a"), "3");
+  EXPECT_EQ(scene_.Get("x"), "7");
 }
 
 TEST_F(Intents, APartThatIsOutOfReachKeepsNoOtherKeyLocked) {
