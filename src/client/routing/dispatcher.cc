@@ -216,7 +216,7 @@ void Dispatcher::Review() {
 // Abandons the attempts that are out of patience, or that a suspect lane has lost to another.
 void Dispatcher::Review(InFlight& lane) {
   const bool suspect = lane.count > 0 && lane.link.suspect();
-  if (!suspect && clock_ < lane.expiry) return;
+  if (clock_ < lane.expiry && !(suspect && HasLostAnyFlow(lane))) return;
   reviewed_count_ += lane.count;
   lane.expiry = Duration::max();
   const bool is_arriving =
@@ -233,6 +233,33 @@ void Dispatcher::Review(InFlight& lane) {
   }
 }
 
+// A lane that is merely behind is often suspect, and has very many calls. One of each flow will do.
+bool Dispatcher::HasLostAnyFlow(InFlight& lane) {
+  Flows::Set seen;
+  size_t unseen_count = lane.flows.count();
+  for (std::list<Frame>* frames : {&lane.sent, &lane.held}) {
+    for (const Frame& frame : *frames) {
+      for (PendingCall* pending_call : frame.calls) {
+        if (pending_call == nullptr) continue;
+        ++reviewed_count_;
+        if (seen[pending_call->flow_]) continue;
+        seen[pending_call->flow_] = true;
+        if (HasOtherOwner(*pending_call)) return true;
+        if (--unseen_count == 0) return false;
+      }
+    }
+  }
+  return false;
+}
+
+// Than the lane that has its attempt. If none is known, one is searched for.
+bool Dispatcher::HasOtherOwner(PendingCall& pending_call) {
+  Path& path = locator_.PathOf(pending_call.key_);
+  if (path.open() && path.link() != pending_call.link_) return true;
+  locator_.Want(path, pending_call.key_);
+  return false;
+}
+
 void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_arriving) {
   if (pending_call.waits_for_bulk_ && is_arriving) {
     Duration& total = pending_call.patience_.total;
@@ -245,10 +272,7 @@ void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_
   }
   InFlight& lane = *pending_call.frame_->lane;
   lane.expiry = std::min(lane.expiry, expiry);
-  if (!suspect) return;
-  Path& path = locator_.PathOf(pending_call.key_);
-  path.link() == &lane.link || !path.open() ? locator_.Want(path, pending_call.key_)
-                                            : Abandon(pending_call);
+  if (suspect && HasOtherOwner(pending_call)) Abandon(pending_call);
 }
 
 void Dispatcher::Review(PendingCall& pending_call) {

@@ -112,6 +112,8 @@ class Dispatcher {
   void Inquire(PendingCall& pending_call);
   void Review();
   void Review(InFlight& lane);
+  bool HasLostAnyFlow(InFlight& lane);
+  bool HasOtherOwner(PendingCall& pending_call);
   void ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_arriving);
   void Review(PendingCall& pending_call);
   void Wait(PendingCall& pending_call) {
