@@ -20,6 +20,8 @@ constexpr Duration kUnresponsiveAfter = 250ms;
 // within these bounds. Then it also tries the witnesses or etcd.
 constexpr Duration kThirdCopyPatienceMin = 3ms;
 constexpr Duration kThirdCopyPatienceMax = 10ms;
+// Without witnesses it waits for so many. A mark goes through etcd, and costs that much CPU.
+constexpr int kRoundTripsPerMark = 4;
 // They are tried at once while more than this share of the last few commits has done without it.
 constexpr float kLateShareMax = 0.25F;
 constexpr float kLateShareWeight = 0.125F;
@@ -434,7 +436,9 @@ bool Replicator::ThirdCopyIsLate(Position committable) {
     const Duration round_trip(OnMajority([](const Follower& follower) -> uint64_t {
       return follower.peer().round_trip().value_or(0ns).count();
     }));
-    third_due_ = now + std::clamp(round_trip, kThirdCopyPatienceMin, kThirdCopyPatienceMax);
+    const int trip_count = state_.witnesses.empty() ? kRoundTripsPerMark : 1;
+    third_due_ =
+        now + std::clamp(trip_count * round_trip, kThirdCopyPatienceMin, kThirdCopyPatienceMax);
   }
   // Under --ack memory each replica is asked only once.
   if (now >= third_due_ || late_share_ > kLateShareMax || !lane_.options.ack_disk) return true;
