@@ -120,12 +120,15 @@ void Driver::Scan(Id id, Flight& flight) {
 }
 
 void Driver::OnWritten(Id id, const Status& status) {
-  status.ok() ? CheckSoon(id, Answer::kNoValue) : CheckNow(id, status, std::nullopt);
+  status.ok() ? CheckSoon(id, Answer::kNoValue) : CheckFailureSoon(id, status);
 }
 
 void Driver::OnRead(Id id, const Status& status, const Value& value) {
-  if (!status.ok() || (value && value->size() > kWaitingValueSizeMax))
-    return CheckNow(id, status, value);
+  if (!status.ok()) return CheckFailureSoon(id, status);
+  if (value && value->size() > kWaitingValueSizeMax) {
+    CheckWaiting();
+    return Check(id, status, value, Now());
+  }
   if (value) waiting_values_.Append(*value);
   CheckSoon(id, value ? value->size() : Answer::kNoValue);
 }
@@ -138,9 +141,13 @@ void Driver::CheckSoon(Id id, uint32_t value_size) {
   if (waiting_.size() == kWaitingCountMax) CheckWaiting();
 }
 
-void Driver::CheckNow(Id id, const Status& status, const Value& value) {
-  CheckWaiting();
-  Check(id, status, value, Now());
+void Driver::CheckFailureSoon(Id id, const Status& status) {
+  if (status.code != waiting_code_ || status.message != waiting_message_) {
+    CheckWaiting();
+    waiting_code_ = status.code;
+    waiting_message_ = status.message;
+  }
+  CheckSoon(id, Answer::kFailed);
 }
 
 void Driver::CheckWaiting() {
@@ -155,6 +162,8 @@ void Driver::CheckWaiting() {
   for (const auto& [id, size] : waiting_) {
     if (size == Answer::kNoValue) {
       Check(id, kSuccess, kNothing, now);
+    } else if (size == Answer::kFailed) {
+      Check(id, {waiting_code_, waiting_message_}, kNothing, now);
     } else {
       Check(id, kSuccess, waiting_values_.view().substr(0, size), now);
       waiting_values_.Consume(size);

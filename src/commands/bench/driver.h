@@ -87,9 +87,10 @@ class Driver {
   };
   using Id = SlotTable<Flight>::Id;
 
-  // A success that has yet to be checked.
+  // One that has yet to be checked.
   struct Answer {
     static constexpr uint32_t kNoValue = UINT32_MAX;
+    static constexpr uint32_t kFailed = kNoValue - 1;
 
     Answer(Id its_id, uint32_t size) : id(its_id), value_size(size) {}
 
@@ -103,7 +104,7 @@ class Driver {
   void OnWritten(Id id, const Status& status);
   void OnRead(Id id, const Status& status, const Value& value);
   void CheckSoon(Id id, uint32_t value_size);
-  void CheckNow(Id id, const Status& status, const Value& value);
+  void CheckFailureSoon(Id id, const Status& status);
   void CheckWaiting();
   void Check(Id id, const Status& status, const Value& value, Instant now);
   void OnRows(Id id, const Status& status, std::span<const Row> rows);
@@ -118,6 +119,9 @@ class Driver {
   SlotTable<Flight> flights_;
   std::vector<Answer> waiting_;
   Buffer waiting_values_;
+  // Of all the failures among them.
+  Status::Code waiting_code_ = Status::Code::kOk;
+  std::string waiting_message_;
   size_t backlog_ = 0;
   WrongAnswers wrong_;
 };
