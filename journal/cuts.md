@@ -82,6 +82,9 @@ The price is that one range without an owner stops a reader's batches, and that 
 
 They know no batches, and marked each group's share as a whole transaction. The request had a flag to stop before a share, so an old reader looked like a new one inside a batch. A reader now says either that it stops or that it passes. One that says neither is refused at the first share, with the advice to upgrade, and its cursor stays good.
 
+At first that refused the new backup too, which an independent tester (a model) found at once. A call that is encoded before its connection's handshake leaves its hints out, so a first call looked like an old reader's.
+Before the change, such a call had passed a transaction without a batch, and lost the times of its changes. The simulator's sockets know the version from the start, so no seed showed it. The answer to such a call is now dropped, and the call is sent again. The same goes for the owner's call to a memory node.
+
 Giving it the right answer is not possible, since its library sets the marks. Refusing all old readers would stop those that never meet such a transaction.
 An old backup reads from cut to cut, so by reading its points were whole. But it sends the same calls as a program that shows each page, and it gets no cut under steady transfers. So it is refused too. The code is `kDenied`, on which it exits. On `kInvalid` it would have begun one base after another.
 

@@ -97,6 +97,7 @@ uint64_t EdgesOf(const Bounds& keys, const Bounds& within);
 // another history.
 struct ReadFeed {
   static constexpr OwnerCall kType = OwnerCall::kReadFeed;
+  static constexpr bool kNeedsHints = true;
   static constexpr Position kCommitPoint = UINT64_MAX;
   // Of the records that one call goes through, unless the first is larger.
   static constexpr size_t kSizeMax = 512 * kKiB;
@@ -157,6 +158,7 @@ struct FeedEntry {
 // needed. kExpired if the node lacks them, and kRetry if it may yet get them.
 struct ReadLog {
   static constexpr ReplicaCall kType = ReplicaCall::kReadLog;
+  static constexpr bool kNeedsHints = true;
   using Reply = ReadFeed::Reply;
 
   ReadFeed read;
