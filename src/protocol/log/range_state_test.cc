@@ -289,5 +289,17 @@ TEST(History, LogsAgreeUpToTheShorterEndOfTheirLastSharedTerm) {
   EXPECT_GT(owner.rank(), (History{{{1, 0}, {3, 80}}, {900}}.rank()));
 }
 
+TEST(RecoveredRange, BeginsSpoiledInTheLaterOfItsCopysPhaseAndTheClusters) {
+  RangeState state = RangeState::Found({1, {}, {"m0", "m1", "m2"}, /*joined=*/40});
+  state.RecoverIn({});
+  EXPECT_EQ(state.level, kFirstLevel);
+  const Phase following{5, Phase::Kind::kShown, "p", 100};
+  state.RecoverIn(following);
+  EXPECT_EQ(RangeState::Parse(state.Serialize()).value().secondary, (Secondary{following, 40}));
+  state.RecoverIn({6, Phase::Kind::kWritable, "p", 100});
+  state.RecoverIn(following);
+  EXPECT_FALSE(state.secondary.read_only());
+}
+
 }  // namespace
 }  // namespace weir::log
