@@ -150,7 +150,7 @@ def record(folder, seed, ack, kind, *means):
         servers = [node["name"] for node in cluster.nodes("compute")]
         dumps = Dumps(cluster, seed, kind.DUMP_REST_S, 5 if Faults.THOROUGH else 1)
         points = Points(cluster, seed, 5 if Faults.THOROUGH else 2)
-        copiers = [points, dumps] if kind.DUMPS else []
+        copiers = ([points] if kind.BACKS_UP else []) + [dumps] if kind.DUMPS else []
         ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
             with saving_history(cluster, traffic), background_load(cluster, kind.BENCH_FLAGS):

@@ -62,6 +62,9 @@ class Faults:
     DUMPS = THOROUGH
     DUMP_REST_S = 0.5
 
+    # Whether a continuous backup, which must have no gap, runs beside those dumps.
+    BACKS_UP = True
+
     def __init__(self, cluster: Cluster, traffic: Traffic, seed: int) -> None:
         self._cluster = cluster
         self._traffic = traffic

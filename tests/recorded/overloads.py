@@ -19,6 +19,7 @@ class Overloads(Faults):
                                   "weir_replica_grants_refused_total"}
     BENCH_FLAGS = ["--rate=500", "--keys=5000"]
     KEEPS_SNAPSHOTS = False  # They would keep the disks full.
+    BACKS_UP = False  # Full disks drop the change feed's log.
 
     _serials = itertools.count()
 
