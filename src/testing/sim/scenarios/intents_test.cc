@@ -370,18 +370,24 @@ TEST_F(Intents, AReaderThatKnowsNoBatchesIsToldToUpgrade) {
                         .since = opened.since,
                         .count_wanted = 100,
                         .size_wanted = kMiB};
+    std::string ending;
+    // On the connection that has been made.
+    const auto read_on = [&] {
+      scene_.BeginCall(read, [&](const auto& result) {
+        if (result.ok()) read.from = result.reply.next;
+        ending = result.code == rpc::Code::kDenied ? result.detail : "another failure";
+        if (result.ok()) ending = result.reply.at_link.value ? "link" : "page";
+      });
+      scene_.Pass(100ms);
+      return std::exchange(ending, "");
+    };
     scene_.Put("b", "plain");
-    read.from = scene_.Call(read).value().next;
+    EXPECT_EQ(read_on(), "page");
     ASSERT_EQ(scene_.Write(steps), Code::kOk);
     scene_.Pass(100ms);
-    std::string refusal;
-    scene_.BeginCall(read, [&](const auto& result) {
-      if (result.code == rpc::Code::kDenied) refusal = result.detail;
-    });
-    scene_.Pass(100ms);
-    EXPECT_THAT(refusal, testing::HasSubstr("upgrade"));
+    EXPECT_THAT(read_on(), testing::HasSubstr("upgrade"));
     read.passes_links = {false};
-    EXPECT_TRUE(scene_.Call(read).value().at_link.value);
+    EXPECT_EQ(read_on(), "link");
   }
 }
 
