@@ -39,6 +39,11 @@ constexpr size_t kUsualSize = 128;
 constexpr size_t kWarmingSize = 4 * kKiB;
 constexpr size_t kPrefetchDistance = kKiB;
 
+// In a lease's length: replies from the reserve, and looks at what has arrived. TCP may acknowledge
+// only every second reply, or only after 40 ms.
+constexpr int kReplyCount = 6;
+constexpr int kLookCount = 12;
+
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
@@ -122,7 +127,10 @@ size_t Connection::OnData(std::string_view bytes) {
   }
   const bool was_idle = wait_ == Wait::kInput && input_.empty() && pipeline_.empty() && !reserve_;
   const Instant arrival = fence_.OnReceived(bytes, next_start_);
-  if (was_idle) pipeline_.progress().Excuse(arrival);
+  if (was_idle) {
+    receipts_.Forget();
+    pipeline_.progress().Excuse(arrival);
+  }
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();
@@ -165,8 +173,22 @@ void Connection::OnReplies() {
   if (reserve_) {
     reserve_review_.Schedule();
   } else if (replies_renew_) {
-    pipeline_.progress().Note(shared_.loop.now());
+    AwaitReceipt();
   }
+}
+
+void Connection::AwaitReceipt() {
+  if (!stream_ || shared_.options.origin == nullptr) return;
+  receipts_.OnReplies(shared_.loop.now());
+  if (receipts_.awaits_any()) receipts_timer_.Within(pipeline_.progress().length() / kLookCount);
+}
+
+void Connection::CollectReceipts() {
+  const Instant now = shared_.loop.now();
+  const Duration length = pipeline_.progress().length();
+  receipts_.Collect(now);
+  if (receipts_.awaits_any() && (!pipeline_.empty() || now < receipts_.replied_at() + length))
+    receipts_timer_.After(length / kLookCount);
 }
 
 size_t Connection::ReserveCount() const {
@@ -180,18 +202,18 @@ size_t Connection::ReserveCount() const {
 
 void Connection::ReleaseReserve() {
   if (!reserve_) return;
-  lease::Progress& progress = pipeline_.progress();
-  const Duration spacing = std::min<Duration>(progress.length() / 3, 1s);
+  const Duration spacing = std::min<Duration>(pipeline_.progress().length() / kReplyCount, 1s);
   const size_t wanted_count = ReserveCount();
-  const bool is_due = shared_.loop.now() >= progress.last() + spacing && reserve_->count() > 0;
+  const bool is_due =
+      shared_.loop.now() >= receipts_.replied_at() + spacing && reserve_->count() > 0;
   const size_t kept_count = std::min(wanted_count, reserve_->count() - (is_due ? 1 : 0));
-  if (reserve_->Release(kept_count, stream_->Output())) progress.Note(shared_.loop.now());
+  if (reserve_->Release(kept_count, stream_->Output())) AwaitReceipt();
   if (wanted_count == 0) {
     reserve_.reset();
     load_has_waited_ = false;
     if (session_.quitting || stop_began_ || AwaitsReader()) ReviewSoon();
   } else if (reserve_->count() > 0) {
-    reserve_timer_.NoLaterThan(progress.last() + spacing);
+    reserve_timer_.NoLaterThan(receipts_.replied_at() + spacing);
   }
 }
 
@@ -585,6 +607,7 @@ void Connection::Close() {
   fence_.OnClosed();
   stream_.reset();
   reserve_.reset();
+  receipts_.Forget();
   replies_renew_ = false;
   session_.quitting = true;
   session_.transaction.reset();

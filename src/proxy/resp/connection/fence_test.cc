@@ -323,7 +323,7 @@ TEST_F(Fence, ADeepPipelineStaysInTimeBehindOneSlowAnswerForAWhile) {
   // Until it has seen small values, a connection sends few lookups at once.
   for (int count = 0; count < 12; ++count) Ask("GET k\r\n");
   for (const auto [behind_count, stall, is_in_time] :
-       {Case{200, 400ms, true}, Case{200, 600ms, false}, Case{120, 100ms, false}}) {
+       {Case{200, 300ms, true}, Case{200, 600ms, false}, Case{120, 100ms, false}}) {
     Duration age{};
     rig_.store.admit_write = [&] {
       age = rig_.loop.now() - RenewedBirth();

@@ -13,11 +13,12 @@ namespace weir::resp {
 // in order, so one slow owner or disk would make all of them late.
 class ReplyReserve {
  public:
-  // At three replies in a lease's length, that lasts for about four seconds. Stock tools send
+  // At six replies in a lease's length, that lasts for about four seconds. Stock tools send
   // nothing again.
-  static constexpr size_t kLoadCount = 128;
-  // And that for 0.4 s. Each makes a busy connection's replies wait for one more command.
-  static constexpr size_t kDeepCount = 12;
+  static constexpr size_t kLoadCount = 256;
+  // And that for a quarter of one. Each makes a busy connection's replies wait for one more
+  // command.
+  static constexpr size_t kDeepCount = 16;
 
   Buffer& output() { return bytes_; }
   void EndReply() { ends_.Push(released_size_ + bytes_.size()); }
