@@ -188,7 +188,8 @@ void Writes::Abort() {
     for (const Kept& write : group->queue.items().subspan(group->decided_count))
       lane_.replies.Fail(write->to, Code::kRetry);
   }
-  groups_.clear();
+  // Their transactions give up their intents as they end.
+  for (const Group* group : groups) groups_.erase(uint64_t{group->name});
   for (const Kept& write : siding_.Clear()) lane_.replies.Fail(write->to, Code::kRetry);
   coordinator_.Stop();
   inquirer_.Stop();
