@@ -91,9 +91,70 @@ Valkey has reached 538,000 to 604,000 on quieter hosts, so these ratios flatter 
 | 1,000 | **540** | 466; 720 |
 | 2,000 | **429** | Refused; 476 |
 
-**Past the peak the rate fell to between half and two thirds of it,** although no kind of lane was over three quarters busy on average. That is untraced. Those rows ran in turn on one cluster, so the later ones also read more from files.
+**Past the peak the rate fell to between half and two thirds of it,** although no kind of lane was over three quarters busy on average. [A later look](#past-the-peak) found a likely cause. Those rows ran in turn on one cluster, so the later ones also read more from files.
 
-With a window of 8,192 the defaults gave 815,000. Shared connections gave 941,000, a fourth owning lane 912,000, and two port lanes in place of three 916,000. Those are within the host's noise, but sharing also had the least CPU, and deserves a proper trial.
+With a window of 8,192 the defaults gave 815,000. Shared connections gave 941,000, a fourth owning lane 912,000, and two port lanes in place of three 916,000. Those are within the host's noise, and [a second trial](#settings-that-do-not-raise-the-peak) found no gain.
+
+## Past the peak
+
+This was 290e875f with throw-away switches, built with GCC, on a quiet machine of 32 cores. Each row is one run of 5 s on a new cluster, with three million keys and files in memory.
+
+| Load | Thousand writes/s | Median, ms | Idle share of the machine |
+| --- | --- | --- | --- |
+| Closed loop, eight threads with windows of 8,192 | 948, 1,085 | 26, 23 | 17%, 19% |
+| The same with 32,768 | 1,142 | 80 | 14% |
+| Offered 1,000 | All | 18 | 22% |
+| Offered 1,200 | 1,094 | 49 | 14% |
+| Offered 2,000, from sixteen threads; from eight | 922; 908 | Refused | 6%; 10% |
+| The last without the limit of overloaded connections | 1,016 | 75 | 10% |
+| And with a window of 2,048 commands | 749 | Refused | 21% |
+
+**The fall to half did not come back on this host.** It carried 84% to 97% of the closed loop's rate. But the last two rows show both causes that [separate machines then showed in full](redis-window.md#the-limit-latched-too):
+the limit takes away rate, the more so the more delays vary, and refusals take room in the window. A busy host varies the delays, which fits the earlier figures. Both are mended.
+
+One cause remains. By arithmetic a refusal costs the port about 0.55 µs, and a command that it serves 1.45, since either is read, parsed and planned. With a single port lane as the only limit, 2.4 times its peak left about 100,000 of 230,000 writes/s.
+
+## Settings that do not raise the peak
+
+On the same machine, in closed loops with windows of 8,192:
+
+| Setting | Thousand writes/s | CPU-s a million |
+| --- | --- | --- |
+| **The defaults** | 948, 1,085 | 12.4, 10.5 |
+| Shared connections | 952, 987 | 11.5, 11.1 |
+| The port's spacing is not halved | 1,059 | 10.7 |
+| Both | 981 | 11.3 |
+| A fourth owning lane | 1,049 | 11.1 |
+| A load without hot keys; without scans | 1,076; 1,085 | 10.5; 10.5 |
+
+Sharing sent two fifths as many packets, and carried no more. So the defaults stay. At 1,142,000 the owners took 7.2 cores, the ports 6.9, the memory nodes 10 and the load 2.3. **The goal of 1.2 million is missed,** and needs less CPU everywhere rather than another setting.
+
+A connection reviewed all its waiting commands after every turn's answers, and a hot key has hundreds. That was 4% of a proxy's lanes at full size. It now does so only after an answer that concerns them. The gain is under the noise.
+
+## Proxies at full size, again
+
+Ten proxies had 64 connections each. Each row is one run of 24 s. The hosts differed so much between runs that only the counts compare well. No answer was wrong.
+
+| Build | Carried | Refused | Median, ms | A proxy's frames, thousand/s | A lane's sends, thousand/s | Its CPU | Cores stolen from the load machines: median; last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 290e875f, first cluster | 1.37M | 11%, and 12% not issued | 108 | 108 | 6.5 | 0.77 | 1.3; 4.9 |
+| The same with four lanes | 1.25M | 21% | 133 | | | | |
+| The C++ client there | All | None | 35 | | | | 2.3; 3.9 |
+| 290e875f, second cluster, at nine tenths of the load | | 0.03% | 47 to 56 | | | 0.59 | 0.4; 1.7 |
+| **With the watch on limits and the reserve** | 1.75M | 2.6% | 62 | 108 | 8.0 | 0.65 | 1.2; 3.5 |
+| And sends to Redis clients lengthen the period | 1.78M | 0.47% | 64 | 102 | 5.7 | 0.64 | 1.5; 3.1 |
+| And all calls are sheddable alike | 1.73M | 3.5% | 68 | 57 | 5.6 | 0.57 | 0.9; 3.3 |
+
+The old build's second run lost one load machine, which had not loaded in time, and its hosts were far calmer. So these runs do not show that the changes lower the refusals of a healthy proxy.
+They do show that starved ones keep their rate: the worst sent on 90%, 99% and 81% of the full load, against 2% before. What is still refused comes from such proxies, for overload or after a lapse of the lease. Those with neither refused at most 422 of their 4.3 million writes.
+
+**The median misses its goal of 1.5 times the C++ client's.** In the first run owners answered a write in 20 ms on average, while a reply waited over 100 for its turn. Ranges changed owners 6.5 times a second, for 52 ms each, and each change stops every deep pipeline.
+
+Neither of the last two rows was adopted.
+
+- The longer period saved three sends in ten, but no CPU, and added about 2 ms. Pools, whose rate follows their waits, were not tried.
+- **Half of a proxy's frames exist only because calls differ in whether an owner may shed them.** A flow is spared if it has less than half of an equal share in flight. With 64 connections and a few ranges on a lane, that is a toss of a coin for each call.
+  Ending it saved a tenth of a proxy's CPU and a twentieth of an owner's. But the trial simply dropped the protection of modest flows. A flag for each item of a batch would keep both, and is the next thing to build.
 
 ## Not built
 
