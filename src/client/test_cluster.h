@@ -45,6 +45,7 @@ struct Call {
   uint64_t floor_distance = 0;
   bool in_doubt = false;
   bool withdrawn = false;
+  bool insists = false;
   bool presence_only = false;
   bool freeze = false;
   uint64_t drain = 0;
@@ -346,6 +347,7 @@ class TestCluster {
       call.number = request.number;
       call.in_doubt = request.in_doubt;
       call.withdrawn = request.withdrawn;
+      call.insists = request.insists.value;
       if (request.deadline == 0) return;
       call.due = loop.now() + lease::Distance(clock.Read() + clock_lead.count(), request.deadline) -
                  static_cast<int64_t>(request.overdue_us.value) * 1us;

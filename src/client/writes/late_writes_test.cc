@@ -253,6 +253,23 @@ TEST_F(Loads, NorDoTheyForALongCommand) {
   EXPECT_EQ(data["k"], "first");
 }
 
+// A reservation would keep all other connections off a hot account.
+TEST_F(Loads, OnlyAWriteOfManyKeysInsists) {
+  BeginLoad();
+  std::vector<bool> insisted;
+  script = [&](const Call& call) {
+    if (call.type == kWrite) insisted.push_back(call.insists);
+    Judge(call);
+  };
+  for (const size_t count : {4, 100}) {
+    origin.birth = {loop.now(), lease.current()};
+    router->Transact(std::vector(count, Operation{Operation::Kind::kPut, "k", "v"}),
+                     [](Status /*status*/, auto /*outcomes*/) {});
+    loop.RunFor(10ms);
+  }
+  EXPECT_EQ(insisted, (std::vector{false, true}));
+}
+
 TEST_F(Loads, InputThatWaitedBehindThemIsBornAnewToo) {
   BeginLoad();
   KeepReplying();

@@ -18,6 +18,9 @@ constexpr Duration kProlongationMax = 20s;
 // If they all went again at once, overtaken writes could keep a slow link so full that each came
 // late again.
 constexpr size_t kResentSizeMax = 64 * kKiB;
+// A load's write of more steps has its keys reserved once it is overtaken, as some would always
+// seem to be in use. For smaller ones that would only let one connection at a time use a hot key.
+constexpr uint32_t kFewStepCount = 32;
 // A write gets a new number before it is sent, if it may and its own is older.
 constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
@@ -346,7 +349,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
             // The owner would log a refusal, after which it cannot be sent again.
             .in_doubt = in_doubt() && !IsPatient(),
             .withdrawn = withdrawn(),
-            .insists = is_long_ || (step_count_ > 1 && IsPatient())};
+            .insists = is_long_ || (step_count_ > kFewStepCount && IsPatient())};
   }
 
   void ForeseeAnswer() override {
