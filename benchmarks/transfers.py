@@ -10,6 +10,7 @@ import itertools
 import signal
 import time
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 from harness import local_cluster, sample_bench, use_program, words_of
@@ -27,6 +28,14 @@ def split_books(cluster: Cluster, count: int) -> None:
     cluster.wait_healthy()
 
 
+def lane_seconds(cluster: Cluster) -> tuple[float, list[float]]:
+    """The time, and the CPU that each compute lane has used."""
+    return time.monotonic(), [
+        seconds for node in cluster.nodes("compute")
+        for name, seconds in cluster.metrics(node["name"]).items()
+        if name.startswith('weir_loop_cpu_seconds_total{loop="lane')]
+
+
 def bench(flags: argparse.Namespace, freezes: bool, **options: object) -> Any:
     """On a new cluster. Raises an error if the books are wrong."""
     with local_cluster(flags.dir, "--compute=3", "--memory=3", "--pool-size=2GiB") as cluster:
@@ -35,14 +44,19 @@ def bench(flags: argparse.Namespace, freezes: bool, **options: object) -> Any:
         begins = time.monotonic() + 3
 
         def freeze() -> None:
-            if freezes and time.monotonic() > begins:
+            if time.monotonic() > begins:
                 cluster.kill(victim := next(victims), signal.SIGSTOP)
                 time.sleep(FREEZE_S)
                 cluster.kill(victim, signal.SIGCONT)
 
         words = words_of(dir=cluster.dir, keys=flags.accounts, warm_up="2s", settle="0s",
                          duration=f"{flags.seconds}s", scans=flags.scans, **options)
-        return sample_bench(words, freeze, 2 - FREEZE_S if freezes else 0.1)[0]
+        if freezes:
+            return sample_bench(words, freeze, 2 - FREEZE_S)[0]
+        result, samples = sample_bench(words, lambda: lane_seconds(cluster), 1)
+        shares = [[(new - old) / (end - start) for old, new in zip(before, after)]
+                  for (start, before), (end, after) in itertools.pairwise(samples)]
+        return result | {"lanes": shares[len(shares) // 2]}
 
 
 def show(name: str, result: Any) -> None:
@@ -52,6 +66,7 @@ def show(name: str, result: Any) -> None:
     failed = writes["misses"] - writes["slow"]
     print(f"{name:32} {writes['rate']:7.0f} {waits} {failed:7} "
           f"{result['cpu_s_per_million']['nodes'] or 0:5.1f}"
+          + (f" {mean(lanes):4.0%} {max(lanes):4.0%}" if (lanes := result.get("lanes")) else "")
           + (f" {scans['count']} scans, {scans['misses']} failed" if scans["histogram_ns"] else ""),
           flush=True)
 
@@ -78,7 +93,7 @@ def main() -> None:
     if flags.program:
         use_program(flags.program)
 
-    print(f"{'':32} a second    p50    p99  worst  failed CPU-s a million")
+    print(f"{'':32} a second    p50    p99  worst  failed CPU-s a million; lanes' mean and top CPU")
     for shape, interface, loop in itertools.product(flags.shapes, flags.interfaces, flags.loops):
         options: dict[str, object] = {"shape": shape, "interface": interface,
                                       "threads": flags.threads}

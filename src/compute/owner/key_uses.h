@@ -222,6 +222,16 @@ class KeyUses::Range {
   Verdict Judge(const Place& place) const {
     return place == nullptr ? Verdict::kMayBeLogged : Judge(*place);
   }
+  // Two guesses for a write that needs so much more time. The first is whether it will fall due
+  // meanwhile, on keys that others keep using. The second is whether it ends overdue, in a range
+  // that others use.
+  bool WillBeOvertaken(const Place& place, Duration needed) const {
+    return place != nullptr && lane_.loop_.now() < place->due &&
+           WasUsed(*place, place->due - needed);
+  }
+  bool IsSharedNearDue(const Place& place, Duration needed) const {
+    return place != nullptr && past_.any_.LastNotBy(place->sender) >= place->due - needed;
+  }
   // For the part of a write whose due time only its home knows: no other sender has used the keys
   // since then.
   Instant LastUseNotBy(const Keys& keys, Sender sender) const;

@@ -38,11 +38,12 @@ void Coordinator::Stop() {
   undelivered_ = {};
 }
 
-void Coordinator::Begin(Transaction& transaction, uint64_t tag) {
+void Coordinator::Begin(Transaction& transaction, uint64_t tag, Intake::Ticket ticket) {
   WEIR_CHECK(std::exchange(transaction.coordinator_, this) == nullptr);
   transaction.origin_.own_key = transaction.steps().front().key;
   transaction.origin_.rank = messenger_.NewRank();
   transaction.tag_ = tag;
+  transaction.ticket_ = std::move(ticket);
   transaction.patience_ = kFirstPatience;
   transaction.parts_.resize(transaction.part_count());
   Advance(transaction);
@@ -73,6 +74,7 @@ void Coordinator::Advance(Transaction& transaction) {
           transaction.patience_ / 2 + Duration(lane_.loop.Random() % transaction.patience_.count());
     return;
   }
+  Intake::OnVotes(transaction.ticket_);
   if (transaction.origin_.sender == kNobody) return wake_(transaction.tag_);
   transaction.voted_at_ = lane_.loop.ExactNow();
   unwitnessed_.Push({transaction.voted_at_, transaction.tag_});

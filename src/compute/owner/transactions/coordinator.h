@@ -8,6 +8,7 @@
 
 #include "common/base/fifo.h"
 #include "compute/owner/replication/replicator.h"
+#include "compute/owner/transactions/intake.h"
 #include "compute/owner/transactions/messenger.h"
 #include "compute/owner/transactions/spread.h"
 
@@ -53,6 +54,7 @@ class Coordinator final : Messenger::Listener {
     Coordinator* coordinator_ = nullptr;  // From its beginning until it is decided.
     wire::IntentCall origin_;             // What its Prepares have in common.
     uint64_t tag_ = 0;
+    Intake::Ticket ticket_;
     absl::InlinedVector<Part, 2> parts_;
     uint32_t unanswered_count_ = 0;
     size_t votes_size_ = 0;
@@ -77,7 +79,7 @@ class Coordinator final : Messenger::Listener {
 
   Coordinator(Lane& lane, Messenger& messenger, Replicator& log, Wake wake);
 
-  void Begin(Transaction& transaction, uint64_t tag);
+  void Begin(Transaction& transaction, uint64_t tag, Intake::Ticket ticket);
   // If not, it has failed or may be decided.
   bool Waits(const Transaction& transaction) const;
   // Replaces `out` by its deliveries, for a log::Entry, and leaves the effect only the home's

@@ -60,12 +60,39 @@ bool Writes::RefuseIfBelowLevel(const Attempt& write) {
   return true;
 }
 
+void Writes::AdmitAcross(Attempt& write) {
+  if (shared_.intake.Passes(admission_.quickest_commit())) return BeginAcross(write);
+  if (!HasRoomToWait(write)) return;
+  const rpc::Sheddable sheddable = lane_.server.sheddable();
+  shared_.intake.Wait(this, [this, kept = Keep(write), sheddable](Intake::Verdict verdict) {
+    EndWait(*kept);
+    OnIntake(*kept, sheddable, verdict);
+  });
+}
+
+// One that would be refused in the end is refused before it takes a lock.
+void Writes::OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict verdict) {
+  if (verdict == Intake::Verdict::kDropped || !lane_.replies.IsOpen(write.to))
+    return lane_.replies.Fail(write.to, Code::kRetry);
+  if (AnswerIfLogged(write) || RefuseIfLate(write)) return;
+  if (write.in_doubt) return BeginAcross(write);
+  const Duration needed = shared_.intake.time_needed();
+  // Who uses the keys of its parts is unknown here. Any other user of this range is a sign of that.
+  if (verdict == Intake::Verdict::kShed &&
+      (sheddable == rpc::Sheddable::kYes || uses_.IsSharedNearDue(write.place, needed))) {
+    return Refuse(write.to, Refusal::kLane);
+  }
+  if (PatienceLeft(write) <= needed || uses_.WillBeOvertaken(write.place, needed))
+    return Refuse(write.to, Refusal::kBacklog);
+  BeginAcross(write);
+}
+
 // It gathers its votes while its predecessor does.
 void Writes::BeginAcross(Attempt& write) {
   if ((!siding_.KnowsPredecessorOf(write) && RefuseIfOutOfPlace(write)) || !HasRoomToWait(write))
     return;
   const Attempt& waiting = siding_.Add(Keep(write));
-  coordinator_.Begin(*waiting.across, waiting.tag);
+  coordinator_.Begin(*waiting.across, waiting.tag, shared_.intake.Begin());
 }
 
 bool Writes::AwaitsVotes(const Attempt& write) const {

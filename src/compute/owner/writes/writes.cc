@@ -113,6 +113,7 @@ Writes::Writes(Lane& lane, Shared& shared, Replicator& log, RangeTime& time,
 }
 
 Writes::~Writes() {
+  shared_.intake.Drop(this);
   coordinator_.Stop();
   lane_.waiting_bytes -= waiting_bytes_;
 }
@@ -178,6 +179,7 @@ void Writes::Abort() {
   horizon_.Stop();
   uncommitted_.GiveUpAll();
   admission_.Abort();
+  shared_.intake.Drop(this);
   due_groups_.clear();
   while (!paced_groups_.empty()) paced_groups_.Pop();
   // In an order that the simulator can repeat.
@@ -295,7 +297,7 @@ void Writes::Admit(Attempt& write) {
     return wire::IsBlind(step) && !(wire::SetsDeadline(step) && time_.IsNeededFor(step));
   };
   if (write.is_linked()) {
-    if (!RefuseIfBelowLevel(write)) write.across ? BeginAcross(write) : Queue(write);
+    if (!RefuseIfBelowLevel(write)) write.across ? AdmitAcross(write) : Queue(write);
     return;
   }
   if (write.long_write || !std::ranges::all_of(write.steps, is_plain) ||
@@ -437,6 +439,7 @@ void Writes::Acknowledge(Item to, std::string_view outcomes) {
 void Writes::Refuse(Item to, Refusal why) {
   CountRefusal(why);
   ++lane_.totals.refused_writes;
+  if (why == Refusal::kLane) return lane_.replies.Fail(to, Code::kOverloaded);
   if (why != Refusal::kQuorum) return lane_.replies.Fail(to, Code::kBusy, WordsOf(why));
   lane_.replies.Fail(to, Code::kBusy, NamingAbsentees(WordsOf(why), log_));
 }
@@ -453,8 +456,8 @@ bool Writes::HasRoomForResult(const Attempt& write, size_t size) const {
   return retries.BytesWithFloor(write.client, write.floor()) + size <= retries.bytes();
 }
 
-bool Writes::HasWaitedTooLong(const Attempt& write) const {
-  return lane_.loop.now() - lane_.replies.ArrivalOf(write.to) >= kQueuePatience;
+Duration Writes::PatienceLeft(const Attempt& write) const {
+  return lane_.replies.ArrivalOf(write.to) + kQueuePatience - lane_.loop.now();
 }
 
 void Writes::Group::Foresee(const void* group) {

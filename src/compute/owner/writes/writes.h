@@ -43,10 +43,12 @@ class Writes final : Siding::Host {
  public:
   // What those of one lane share.
   struct Shared {
-    explicit Shared(Lane& lane) : messenger(lane.loop, lane.options.lane_id.address) {}
+    explicit Shared(Lane& lane)
+        : messenger(lane.loop, lane.options.lane_id.address), intake(lane.loop) {}
 
     Messenger messenger;
     Pool<KeptAttempt> attempts;
+    Intake intake;
     Pool<Group> groups;
     // Of the write that is being logged.
     std::vector<log::Mutation> mutations;
@@ -173,13 +175,16 @@ class Writes final : Siding::Host {
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);
   Stage LogAndReuse(Group& batch, Effect&& effect, TimeSpan now);
   void EndBatch(Group& batch);
-  bool HasWaitedTooLong(const Attempt& write) const override;
+  bool HasWaitedTooLong(const Attempt& write) const override { return PatienceLeft(write) <= 0ns; }
+  Duration PatienceLeft(const Attempt& write) const;
   void CountUnforeseen(size_t size);
 
   // In transactions/stages.cc.
   void OnLockWait();
   bool MeetsTransaction(const Attempt& write) const;
   bool RefuseIfBelowLevel(const Attempt& write);
+  void AdmitAcross(Attempt& write);
+  void OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict verdict);
   void BeginAcross(Attempt& write);
   bool AwaitsVotes(const Attempt& write) const override;
   // Of the first undecided write. Null if it has been refused instead.

@@ -139,6 +139,41 @@ TEST_F(Intents, APayerAtItsFloorServesManyForEachWait) {
   EXPECT_EQ(std::stoi(scene_.Get("x")) + std::stoi(scene_.Get("a")), 0);
 }
 
+TEST_F(Intents, ThoseThatWaitToBeginHoldNoLocksAndOutlastASplit) {
+  scene_.Put("x", "1000");
+  scene_.CutOff(scene_.compute(1), scene_.compute(0), 40ms);
+  for (int count = 0; count < 1000; ++count) Begin(Payment(1));
+  scene_.Pass(20ms);
+  EXPECT_THAT(CountLeft(), testing::AllOf(testing::Gt(0), testing::Lt(200)));
+  ASSERT_TRUE(scene_.Call(wire::Split{"0"}));
+  scene_.Pass(1s);
+  EXPECT_EQ(CountCalls(Code::kOk), 1000);
+  EXPECT_EQ(scene_.Get("x"), "0");
+  EXPECT_EQ(scene_.Get("a"), "1000");
+}
+
+TEST_F(Intents, OneThatIsOvertakenAsItWaitsToBeginTakesNoLock) {
+  scene_.CutOff(scene_.compute(1), scene_.compute(0), 1s);
+  for (int count = 0; count < 300; ++count) Begin(Payment(0));
+  scene_.Pass(20ms);
+  Buffer steps;
+  for (const Operation& step : {Add("b", 1), Add("y", 1)}) wire::EncodeOperation(steps, step);
+  std::optional<rpc::Code> code;
+  scene_.BeginCall(wire::Write{.client = 5,
+                               .number = uint64_t{1} << 62,
+                               .operations = steps.view(),
+                               .party = 100,
+                               .lease_period = 1,
+                               .deadline = scene_.Call(wire::Extend{}).value().clock},
+                   code);
+  scene_.Pass(10ms);
+  ASSERT_EQ(code, std::nullopt);
+  EXPECT_EQ(scene_.Get("b"), "no value");
+  scene_.Pass(400ms);
+  EXPECT_EQ(code, rpc::Code::kBusy);
+  EXPECT_EQ(CountLeft(), 300);
+}
+
 TEST_F(Intents, TwoThatLockEachOthersHomeBothEnd) {
   const Call& one = Begin({Increment("x"), Increment("a")});
   const Call& other = Begin({Increment("a"), Increment("x")});
