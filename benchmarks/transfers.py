@@ -7,8 +7,10 @@ With --freeze, a compute node is stopped for a moment every two seconds of the s
 
 import argparse
 import itertools
+import math
 import signal
 import time
+from collections import Counter
 from pathlib import Path
 from statistics import mean
 from typing import Any
@@ -26,6 +28,12 @@ def split_books(cluster: Cluster, count: int) -> None:
     keys = [f"books/{{{i * 16**6 // count:06x}" for i in range(1, count)]
     cluster.run("split", keys[0], *(f"--and={key}" for key in keys[1:]))
     cluster.wait_healthy()
+    # New ranges stay on their parents' lanes for a second or two, and longer under load.
+    share = math.ceil(count / len(lane_seconds(cluster)[1]))
+    patience_ends = time.monotonic() + 10
+    while time.monotonic() < patience_ends and share < max(
+            Counter((one["owner"], one["lane"]) for one in cluster.status()["ranges"]).values()):
+        time.sleep(0.2)
 
 
 def lane_seconds(cluster: Cluster) -> tuple[float, list[float]]:
