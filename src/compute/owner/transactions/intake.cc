@@ -15,8 +15,6 @@ constexpr Duration kSpanMax = 1s;
 constexpr size_t kSpareCount = 64;
 // Each that gets its votes slowly vouches for so many old ones: a queue of that many spans.
 constexpr size_t kSlowSpanCount = 4;
-constexpr int64_t kFadedPeriodCount = 64;
-constexpr Duration kStandingTime = 300ms;
 // The usual time is about the mean of so many.
 constexpr int kSampleCount = 64;
 
@@ -28,8 +26,7 @@ Counter queued("weir_owner_transactions_queued_total",
 bool Intake::Passes(Duration commit_time) {
   span_ = std::min(kQueueTime + kRoundTripCount * commit_time, kSpanMax);
   if (!waiters_.empty() || !HasRoom()) return false;
-  passed_at_ = loop_.now();
-  overload_.Observe(passed_at_, 0ns);
+  overload_.Observe(loop_.now(), 0ns);
   return true;
 }
 
@@ -53,25 +50,19 @@ Intake::Ticket Intake::Begin() {
   return {this, Leave{loop_.now(), period_}};
 }
 
-// The backlog of a stall gets its chance. Once the queue stands, some must be refused in any case.
-Duration Intake::TimeNeeded() const {
-  return loop_.now() - passed_at_ < kStandingTime ? usual_time_ / 2 : usual_time_ * 3 / 2;
-}
-
 bool Intake::HasRoom() {
   AdvancePeriods();
   const Duration left = period_start_ + span_ - loop_.now();
   const size_t young = present_.under_way + last_.under_way * left / span_;
   const size_t old_max = kSlowSpanCount * std::max(present_.voted_slowly, last_.voted_slowly);
   return std::min(under_way_, young + old_max) <
-         kSpareCount + std::max(present_.ended, most_ended_);
+         kSpareCount + std::max(present_.ended, last_.ended);
 }
 
 void Intake::AdvancePeriods() {
-  const int64_t count = std::min<int64_t>((loop_.now() - period_start_) / span_, kFadedPeriodCount);
+  const int64_t count = std::min<int64_t>((loop_.now() - period_start_) / span_, 2);
   for (int64_t i = 0; i < count; ++i) {
     last_ = std::exchange(present_, {});
-    most_ended_ = std::max(last_.ended, most_ended_ * 7 / 8);
     ++period_;
     period_start_ = loop_.now();
   }

@@ -12,10 +12,10 @@ namespace weir::owner {
 // rest of its work falls on other lanes, which cannot refuse it. So the excess waits here, in
 // order, where it holds no lock and a refusal wastes nothing.
 //
-// A lane has as many under way as it has lately ended in one span, and a few more. So their number
-// doubles with each round while they take less than a span, and otherwise settles where they take a
-// little more. Those that are older count only as far as others that old still get their votes. So
-// a part that is slow holds all back, and one that is out of service does not.
+// A lane has as many under way as it has ended in one span, and a few more. So their number doubles
+// with each round while they take less than a span, and otherwise settles where they take a little
+// more. Those that are older count only as far as others that old still get their votes. So a part
+// that is slow holds all back, and one that is out of service does not.
 class Intake {
   struct Leave {
     void operator()(Intake* intake) const { intake->End(began, period); }
@@ -41,8 +41,8 @@ class Intake {
   Ticket Begin();
   static void OnVotes(const Ticket& ticket) { ticket->NoteVotes(ticket.get_deleter().began); }
 
-  // One that has less time left is not worth beginning.
-  Duration TimeNeeded() const;
+  // Enough for most of those that begin now.
+  Duration time_needed() const { return usual_time_ * 3 / 2; }
 
  private:
   struct Waiter {
@@ -71,10 +71,8 @@ class Intake {
   Counts present_;
   Counts last_;
   size_t under_way_ = 0;
-  size_t most_ended_ = 0;  // In any period. It fades, but a stall does not erase it.
   Duration usual_time_{};
   Fifo<Waiter> waiters_;
-  Instant passed_at_;  // When one last had no need to wait.
   rpc::Overload overload_;
   io::Deferred turn_end_{loop_, [this] { Serve(); }};
   io::Timer timer_{loop_, [this] { Serve(); }};

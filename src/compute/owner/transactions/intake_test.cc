@@ -88,13 +88,6 @@ TEST_F(IntakeTest, ABurstIsServedAtTheFullRateAndNotShed) {
   EXPECT_EQ(ended_count_, 400 * kCapacity);
 }
 
-TEST_F(IntakeTest, TheBacklogOfAStallBeginsAtTheFormerPace) {
-  Offer(kCapacity, 1s);
-  Offer(0, 80ms);
-  for (int i = 0; i < 20 * kCapacity; ++i) Arrive();
-  EXPECT_EQ(queued_count_, 0);
-}
-
 TEST_F(IntakeTest, SomeThatAreStuckHoldUpNoOthers) {
   stuck_odds_ = 3;
   Offer(kCapacity, 2s);

@@ -76,7 +76,7 @@ void Writes::OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict 
     return lane_.replies.Fail(write.to, Code::kRetry);
   if (AnswerIfLogged(write) || RefuseIfLate(write)) return;
   if (write.in_doubt) return BeginAcross(write);
-  const Duration needed = shared_.intake.TimeNeeded();
+  const Duration needed = shared_.intake.time_needed();
   // Who uses the keys of its parts is unknown here. Any other user of this range is a sign of that.
   if (verdict == Intake::Verdict::kShed &&
       (sheddable == rpc::Sheddable::kYes || uses_.IsSharedNearDue(write.place, needed))) {
