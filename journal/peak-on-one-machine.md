@@ -53,7 +53,7 @@ Its host kept the cores waiting for 39 to 141 CPU-seconds in each run, where the
 | 1,600,000, eight threads | In memory | 60 | 10.6; 702 | 8.3 million | 527,375 | 5.2 | 1.46 |
 | 600,000 | On its disk | 60 | 1,745; 6,032 | 16.6 million | 8.5 million | 10.0 | 1.63 |
 
-1.8 million is the closed loop's peak, so it has no slack. An overload also raises the cost of each write, and none of the runs that fell behind at that rate caught up.
+1.8 million is the closed loop's peak, so it has no slack. An overload also raises the cost of each write, and none of the runs that fell behind at that rate caught up. [Later runs](falling-behind.md) traced that.
 That disk took 591 MiB/s, which carries about 380,000 writes/s. A rate of 80% of that was not run.
 
 Three runs of `benchmarks/headline.py --keys 3000000 --seconds 4` in turn, on an idle machine and with the same script for both, show all changes together:
