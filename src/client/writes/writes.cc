@@ -177,7 +177,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     }
     if (demand_ == Demand::kNewNumber && !TryRenumber()) return false;
     attempt_ = ++writes_.attempt_count_;
-    is_doomed_ = false;
     if (timing_ == Timing::kBornAnew) {
       timing_ = Timing::kResent;
       writes_.resent_size_ += operations_.size();
@@ -247,8 +246,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   // Whether it would rather wait for a busy owner than be refused.
   bool IsPatient() const {
     const Instant now = writes_.loop_.now();
-    return outlook_ == Outlook::kOpen && writes_.patient_parties_.Contains(party_, now) &&
-           patience_.waiting != 0ns && now - began_ < kProlongationMax;
+    return outlook_ == Outlook::kOpen && patience_.waiting != 0ns &&
+           now - began_ < kProlongationMax && writes_.patient_parties_.Contains(party_, now);
   }
 
   // Starts a patient party's write on its patience anew. False if it is to end as any other would.
@@ -273,16 +272,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
         before.attempt_ < attempt_) {
       return false;
     }
-    return (before.in_flight_to() == &link && !before.is_doomed_) || before.fate_ == Fate::kUnknown;
-  }
-
-  // The attempts that follow a refused one are out of order, and so would be any that followed
-  // them. A chain that always has one on its way would then send every write twice, for ever.
-  void DoomRestOfChain() {
-    for (Write* write = behind_; write != nullptr && write->is_on_its_way() && !write->is_doomed_;
-         write = write->behind_) {
-      write->is_doomed_ = true;
-    }
+    return before.in_flight_to() == &link || before.fate_ == Fate::kUnknown;
   }
 
   // The whole rest of the chain must get new numbers with this write, so all of it must have been
@@ -384,7 +374,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     const bool is_late = code == Code::kBusy && detail == wire::Write::kOvertaken;
     // The lane may have another clock by now, or its last reading may have been slow.
     if (has_birth() && (is_late || code == Code::kRetry)) writes_.deadlines_->Probe(link);
-    if (rpc::IsReply(code) && code != Code::kUncertain && !in_doubt()) DoomRestOfChain();
     const bool is_born_anew = is_late && OnLate();
     const bool waits = Prolong() || in_doubt() || is_born_anew;
     if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && order_ == Order::kShed))) {
@@ -469,8 +458,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   Demand demand_ = Demand::kNothing;
   Order order_ = Order::kKept;
   Timing timing_ = Timing::kInTime;
-  bool put_off_ = false;    // It was prolonged since its last attempt.
-  bool is_doomed_ = false;  // Its last attempt followed one that was refused.
+  bool put_off_ = false;  // It was prolonged since its last attempt.
   const bool puts_;
   const bool is_long_;
 

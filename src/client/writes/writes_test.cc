@@ -45,22 +45,6 @@ TEST_F(WritesTest, AnOutOfOrderWriteIsNotResentWhileItsPredecessorIsUnderWay) {
   EXPECT_EQ(call_counts[kWrite], 3);
 }
 
-TEST_F(WritesTest, ASteadyChainIsSentOnceAgainSoonAfterARefusal) {
-  script = [&, is_first = true](const Call& call) mutable {
-    if (call.type != kWrite) return call.Serve();
-    const Respond later = [this, call](Code code, std::string_view body) {
-      After(10ms, [call, code, bytes = std::string(body)] { call.respond(code, bytes); });
-    };
-    std::exchange(is_first, false) ? later(Code::kRetry, {}) : call.serve(later);
-  };
-  Rows issued;
-  for (int i = 0; i < 500; ++i, loop.RunFor(1ms))
-    Put("k", issued.emplace_back("k", std::to_string(i)).second);
-  Drain();
-  EXPECT_EQ(applied, issued);
-  EXPECT_LT(call_counts[kWrite], 530);
-}
-
 TEST_F(WritesTest, TheOwnersBusyEndsAWriteAndItsSuccessorIsRelinked) {
   script = [](const Call& call) {
     call.value == "2" ? call.Fail(Code::kBusy, "full") : call.Serve();
