@@ -164,6 +164,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Copies that avoid `rep movsb`](string-instructions.md)
 - [What flushes and sweeps cost in a steady state](flushes-and-sweeps-in-steady-state.md)
 - [What bounds the peak on one machine](peak-on-one-machine.md)
+- [Why a cluster on one machine falls behind](falling-behind.md)
 
 ## Running a cluster
 

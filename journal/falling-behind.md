@@ -1,6 +1,6 @@
 # Why a cluster on one machine falls behind
 
-**A slump starts when the machine loses capacity. The waits of a second were the generator's own lateness. Of four changes, only fewer marks in etcd gained anything measurable.**
+**A slump starts when the machine loses capacity. The waits of a second were the generator's own lateness. Of three changes, only fewer marks in etcd gained anything measurable.**
 
 ## The problem
 
@@ -43,25 +43,39 @@ A refused write is built and checked like any other, and a refused delete is iss
 | Change | By itself |
 | --- | --- |
 | A range without witnesses waits four round trips for its third copy, not one. The bounds of 3 and 10 ms stay. | At 1.7 million, etcd fell from 0.43 µs a write to 0.05, and the nodes' other threads from 0.19 to 0.10. That is 0.8 of a core. Past the peak, copies are over 10 ms late and etcd's cost returns. |
-| After a refused attempt, a chain's new writes wait until the attempts behind it have been sent again. | In a unit test, 500 writes to one key took 1,000 attempts after one refusal, and now take under 530. Nothing on the ledger, whose groups mostly end after a few writes. |
 | While a lane is silent, the client asks for the owner of one call in each flow, and not of all. | In a unit test, 320,000 looks fell to under 1,000. At 2.2 million, 19 million fell to between 4 and 7. No gain in the rate. |
 | The generator checks refusals in batches, like answers. | Not measured alone. All runs at 1.7 million and above 1.9 had it. |
 
 A fixed wait of 10 ms before marks had been [rejected](witness-design.md#when-a-note-is-sent) for its price on a quiet cluster. Counting round trips leaves that case at 3 ms. The price now is up to 7 ms more, once, when a member of a busy cluster of three fails.
 
-**None of them raised the rate past the peak.** These ran in turn for 11 s, with 2.2 million offered. The changes seem to lose. Single seconds of one run differ by more, so that may be noise, but it was not shown to be.
+**None of them raised the rate past the peak.** These ran in turn for 11 s, with 2.2 million offered. The changes seem to lose, though single seconds of one run differ by more. The adopted set, without waiting chains, was not run on this machine.
 
 | Build | Million writes/s carried | Million refused | Worst wait, ms |
 | --- | --- | --- | --- |
 | Only the generator's change | 1.98 | 1.8 | 850 |
 | And fewer looks | 1.90 | 2.8 | 1,680 |
-| And waiting chains | 1.90 | 3.1 | 1,236 |
-| And fewer marks, **as adopted** | 1.82 | 3.9 | 1,085 |
-| And a new write behind a shed one is refused at once; not adopted | 1.94 | 2.3 | 967 |
+| And [waiting chains](#waiting-chains) | 1.90 | 3.1 | 1,236 |
+| And fewer marks | 1.82 | 3.9 | 1,085 |
+| And a new write behind a shed one is refused at once | 1.94 | 2.3 | 967 |
+
+## Waiting chains
+
+Once an attempt is refused, those behind it in its chain are out of order, and so is each new write that follows one of them. So a group that always has a write in flight sends every write twice, until it pauses for a round trip.
+In 216d0860, new writes waited until the others had been sent again. In its unit test, 500 writes to one key then took under 530 attempts instead of 1,000.
+
+The ledger's groups mostly end after a few writes, so it gained nothing. These ran in turn on twelve cores of a crowded machine, for 7 s, with 900,000 offered:
+
+| Build | Thousand writes/s carried | Worst wait, s |
+| --- | --- | --- |
+| Only the generator's change | 623, 699, 747, 644 | 1.0, 1.2, 1.0, 1.2 |
+| All changes, with waiting chains | 636, 683, 768, 576 | 1.5, 2.0, 0.8, 1.8 |
+| **All, without them (chosen)** | 627, 726, 770, 809 | 1.3, 1.1, 1.2, 0.8 |
+
+That is weak evidence, but it agrees with the table above, so the change was taken back. **The fault remains for a hot group.** It costs CPU and a round trip, and no wrong answer.
 
 ## Held rates
 
-These ran for 41 s, straight after the load and with no warm-up. **None held,** and none refused a write.
+These ran for 41 s, straight after the load and with no warm-up. The build still had waiting chains, which act only after a failed attempt. **None held,** and none refused a write.
 
 | Writes/s | Files | Worst write, ms | Late writes | CPU-s per million | The cores waited for the host, s |
 | --- | --- | --- | --- | --- | --- |
