@@ -95,7 +95,88 @@ The host was short of CPU: the runs waited for it for a quarter to over all of t
 | One payer, 50,000 offered | 49,824; 19; 0 | 49,304; 71; 441 |
 | Spread, 50,000 offered, with a compute node frozen every 2 s | 48,859; failed; 7,557 | 12,487; failed; 330,653 |
 
-**Only one of the goals is met, and past the peak the rate collapses.** A likely cause for the Redis protocol is that a write is refused as late only after it has taken its locks. That is not confirmed.
+Only one of the goals was met, and past the peak the rate collapsed. The next section has the causes and newer figures.
+
+## The collapse past the peak
+
+**A lane begins only as many transactions as it ends in a short span. The rest wait at their home without locks, and are refused there.** `owner::Intake` is that rule.
+
+### How it was traced
+
+It showed on four cores, and the nodes' counters told three causes apart. The profile was flat, so I had looked in vain for something quadratic.
+
+| Cause | What showed it |
+| --- | --- |
+| Nothing bounded the transactions under way. To begin one is cheap, so a lane read its clients promptly and found no overload. The queue stood among the owners, whose calls cannot be refused. | With 100,000 offered and 27,000 possible, waits rose to the limit of 2 s. |
+| A Redis write that waits so long is overtaken, and is refused only after it has taken its locks. That was the first guess. | On a hot account, twice as many were refused as overtaken as were decided. |
+| A connection that is never idle counts as a bulk load. A load's overtaken write of several steps [reserved its keys](long-work-born-anew.md), so one connection at a time had the hot account. | 58,000 attempts a second were put off, and 3,600 decided. |
+
+Only a write of over 32 steps now reserves its keys.
+
+### Options for the bound
+
+All but the last were weighed on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Parts refuse Prepares in an overload | The other part's work is wasted. And each hop may stand for 50 ms, which makes every Redis write late. |
+| Lanes read other owners' calls first | A light lane could still flood a busy one. |
+| A fixed number under way | A hot home ends ten times as many as a lane of a spread load, so no number fits both. |
+| A window that follows the quickest transaction's time | It misses one slow part. Learning the usual time under load makes that creep up. |
+| Count a use of a key from when its request was sent, so that a backlog overtakes nothing | It would remove most refusals on a hot account. It changes the rule for late writes, and was not tried. |
+| **As many as ended in the last span, and 64 more** | Built. A span is 25 ms and four of the range's quickest commits, so it needs no setting on a slow network. |
+
+At first a stuck transaction counted for four spans. A review showed that a closed range would then hold up a lane's other transactions if a fifth of them needed it. An old one now counts only while others that old still get their votes.
+By calculation that moves the share to about two fifths, beyond which a lane begins a few thousand a second. A unit test has a third stuck. It was not tried on real processes.
+
+### Whom the queue refuses
+
+These are single runs of 3 or 4 s through the Redis protocol, on four cores of a busy machine, where the peak was about 16,000 a second. Runs of one build differed by a third.
+
+| Rule | Spread, 40,000 or 50,000 offered | Spread, 6,000 in flight | One account, 6,000 in flight |
+| --- | --- | --- | --- |
+| Before | not run | 6,600 | 7,400 |
+| The bound and the smaller reservations. It refuses sheddable calls, and writes that are about to be overtaken on the home's keys. | **231** | 16,700 | 16,500 |
+| That, and an `EXEC` never counts as part of a load (dropped) | 10,100 | 15,900 | 18,700 |
+| That, and any Redis write in an overload (dropped: it would refuse a lone client's batch) | 13,200 | 15,100 | not run |
+| **That, and a Redis write that would end overdue in a range that others use** | 17,100 | 18,700 | 17,300 |
+
+The bound alone was not enough, since a pool's connections count as loads, which nobody refuses. Their writes waited for 800 ms, and were then overtaken at their parts. The bound and the smaller reservations were not measured apart.
+
+Two things went wrong on the way.
+
+- The guess that a write was about to be overtaken also caught one that was overdue already and had not been. A load sent it again and again, and its connection stood still.
+- Near the peak, a stall now refuses some writes that would just have made it. I gave the bound a longer memory, and let a queue refuse less in its first 300 ms. A hot account then fell to between 1,000 and 9,000 a second, in all of five runs under overload. Both were taken back. Runs with only one of them point at the second, within the noise.
+
+### Before and after, on 32 cores
+
+`benchmarks/transfers.py --seconds 3 --accounts 500000 --threads 6` ran once for each figure, at 8561ff79 and with both changes. A closed loop has 6,144 in flight. The books balanced in every run.
+The runs waited for their host for 4 to 26% of the CPU time that they used, and not alike. So differences of a third mean little.
+
+| Load | C++ client: a second; p99, ms; failed | After | Redis protocol | After |
+| --- | --- | --- | --- | --- |
+| Spread, closed loop | 109,683; 248; 0 | 134,594; 212; 0 | 54,861; 1,426; 1,587 | 111,526; 285; 65 |
+| Spread, 200,000 offered | **28,356**; failed; 318,574 | 164,808; failed; 90,227 | **3,297**; failed; 518,251 | 119,168; failed; 196,329 |
+| One account, closed loop | 90,852; 121; 0 | 69,781; 170; 0 | **4,001**; failed; 146,518 | 38,614; failed; 53,364 |
+| One account, 50,000 offered | 49,822; 23; 0 | 49,843; 36; 0 | 49,391; 69; 963 | 49,013; failed; 1,943 |
+| One payer, closed loop | 52,960; 394; 0 | 75,722; 348; 0 | **127**; failed; 11,325 | 37,915; failed; 52,229 |
+| One payer, 50,000 offered | 49,687; 33; 0 | 49,774; 19; 0 | 29,329; failed; 58,887 | 46,740; failed; 7,857 |
+
+**The collapse is gone. Both goals for hot accounts are met through the C++ client, and the other four are missed.**
+
+- The C++ client's peak on one account may have fallen. On ten cores, two runs each gave 50,700 and 42,800 before, and 41,700 and 45,100 after.
+- At 30,000 Redis transfers a second to one account on those cores, near their peak, 914 and 2,534 of 120,000 were refused. Before it was 0, 53 and 2,030.
+- A Redis closed loop on one account still gets many `BUSY`. With 6,144 in flight at 50,000 a second each waits 120 ms, so the rule for late writes must refuse some. Each comes back at once and costs CPU.
+- In the spread runs of the C++ client the busiest lane was full, and the mean lane used 43% of a core. Just after the splits, three of nine lanes had 17 of the 24 ranges in a local trial. The script now waits until they are spread. That is a likely cause, and the table is from before it.
+
+### What a transfer costs
+
+With three groups, it takes four calls between owners, up to three lookups, and seven log entries on three replicas each: two intents, a decision, two closes and two deliveries forgotten. Its client waits for two lookups and two commits in a row, and through the Redis protocol for the witnesses too.
+
+Six evenly loaded lanes carried 103,000 a second on 14 cores. That is 45 µs of a lane for each, and 77 µs of all nodes. So 200,000 need nine full lanes and about 16 cores, without the generator or the Redis port.
+
+The profile has no large item: allocation takes 8%, comparing keys 6%, and the parties' usage 3%. On four cores the kernel took a quarter. **No change was made for the cost of a transfer.**
+While anybody waits for a lock, a range looks through all its intents every 4 ms. That was not among the profile's top items, and the intake now bounds their number.
 
 ## A floor is two steps
 
