@@ -1,8 +1,9 @@
 # Three hundred processes, and a plan for a thousand
 
-**100 compute and 200 memory nodes start, and rest with 650 ranges. With 4,500 they all serve, but were not seen at rest. On one machine, making those ranges uses up all 32 cores, and live nodes then lose ranges.**
+**100 compute and 200 memory nodes start, rest, and come through faults with every answer right. [On separate machines](#on-separate-machines) their rate is limited by packets, far below five times the ledger's.
+With 4,500 ranges they were never seen at rest: on one machine, making those uses up all 32 cores, and live nodes then lose ranges.**
 
-All runs are `benchmarks/many_nodes.py build/weir 300 --ranges-per-node 15` on a 32-core machine that ran nothing else, with default settings and no client. Each is a single run. The script splits in stages, to 9, 650 and 4,500 ranges.
+The runs on one machine are `benchmarks/many_nodes.py build/weir 300 --ranges-per-node 15` on a 32-core machine that ran nothing else, with default settings and no client. Each is a single run. The script splits in stages, to 9, 650 and 4,500 ranges.
 
 | | At first | With local freeing and claims | With fewer moves at once, too |
 | --- | --- | --- | --- |
@@ -17,7 +18,7 @@ All runs are `benchmarks/many_nodes.py build/weir 300 --ranges-per-node 15` on a
 In the last run the host withheld 510 CPU-seconds, against 70 and 80. That run also had a gentler script, so it does not show what the change gains by itself.
 While it came to rest with 650 ranges, the nodes used 3.1 cores and etcd 1.8, the script's calls of `weir status` included. That is 250 packets a second for each node, against 120 [at 60 idle nodes](#sixty-nodes).
 
-Not run at 300, as no run came to rest in time: a load, any fault, `weir status` with a clock, and a backup.
+Not run there, as no run came to rest in time: a load, any fault, `weir status` with a clock, and a backup.
 
 ## What grew with the cluster
 
@@ -112,3 +113,28 @@ In order: take the marks out of the watch; take the lease threads off shared loc
 ## On separate machines
 
 One machine cannot give 300 nodes any load. The questions: does each node carry the same rate at 300 nodes as at 60, at the same cost? Does the cluster come to rest after faults, and with 4,500 ranges, once nodes do not share their cores?
+
+This is a scaled-down run of 7c9b3fbf with default settings, on one cluster. 100 machines of 4 cores had a compute node each, and 100 had two memory nodes each, in three zones, with pools of 4 GiB. 25 machines of 8 cores ran `weir bench --threads 2 --tick 3ms`, and one ran etcd.
+Their traffic went through a tunnel in user space. The keys' prefix was spread first. Each row is one run, in this order, and the idle figures are from 263 of the nodes.
+
+| Step | Result |
+| --- | --- |
+| The wire model at 4.5 million writes/s, which is half the ledger's rate for each node | **99% missed,** with a median of 282 ms |
+| Start, and `weir spread` | Healthy with 402 ranges within 66 s |
+| Loading 50 million keys as fast as possible | **About a million a second.** It took 43 to 72 s on the 22 machines that missed the time for the timed part, so that did not run. Live nodes lost 20 to 120 ranges a second. |
+| Half a minute later, with no client and 550 ranges | No fail-over in 12 s. The nodes took 5.3 cores and etcd 1.5. A node sent 47 times a second. |
+| 450,000 writes/s for 50 s, with the faults below | All but 1.6% were carried, but **71% missed.** The median was 64 ms, and the worst 4.7 s. The nodes took 143 CPU-s a million, twelve times what 60 nodes take at the ledger's peak. |
+| A compute machine and a memory machine were killed for 30 s | No write was refused. |
+| Meanwhile one more of each was frozen for 10 s | Ranges with a copy on both memory machines refused writes for those 10 s, as they must. 585 writes ended as `UNKNOWN`. |
+| Afterwards | No answer was wrong, and all 2.5 million keys were read back. The cluster was healthy 20 s after the last node's return, and had no fail-over a minute later. |
+| `weir status` | 0.3 to 0.5 s |
+| One `weir split` with 4,096 keys, and no client | **It had made only about 1,300 ranges after 70 s,** when it was stopped. Meanwhile there were 90 take-overs a second, of which 25 were fail-overs from live nodes. |
+| 18 s later, with 1,858 ranges | No take-over in 14 s. The nodes took 5.3 cores and etcd 1.0. A node sent 41 times a second. |
+
+**The cluster does come to rest, and its idle work does not grow:** a node sends no more than one of 60 does. Splitting unsettles live nodes on separate machines too, so shared cores were not the whole cause.
+
+**The rate for each node is not level, since packets grow with clients times owners.** Each of 50 generator threads sends to 100 nodes at every tick. At 450,000 writes/s that is about one operation a packet, and the tunnel's one thread was 84% busy on the median load machine, while lanes were 25% busy.
+The wire model fails in the same way. So at this size a client must send less often, or to fewer nodes, which is what [cells](#a-thousand-nodes-on-paper) are for. A real network takes many more packets than this tunnel.
+
+The comparison with 60 nodes on the same machines is missing, through two slips. In one try etcd had not started in time. In the other, which was to repeat both sizes with fewer packets, the generator refused a tick of 15 ms. The wire model's run with 60 nodes was the machines' very first, and missed 55%.
+Not run: adding nodes, losing a zone, restarting all, and a backup.
