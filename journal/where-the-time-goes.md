@@ -231,6 +231,10 @@ A memory node's threads took about 0.6 of its four cores. So the machines mostly
 
 The questions: which rule refuses a proxy's commands at full size, and what do they wait for? Do more lanes or more connections help? Where does each kind of node spend its CPU?
 
+## The release
+
+The questions: what does 0.5.0 hold through both interfaces, in three runs each? On the same machines, do the port's changes lower the refusals?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
