@@ -35,8 +35,8 @@ The aim for 0.5.0 was half of the detectors, throttles and clocks of 0.4.1. **It
 
 | Kind | 0.4.1, by the review | 0.5.0, counted alike | Change | With those that the review left out |
 | --- | --- | --- | --- | --- |
-| Detectors | 15 | 16 | `WitnessKeeper` is new. | 21 |
-| Throttles | 17 | 18 | `Throttle` is gone, `LoadLimit` has replaced `LoadWindow`, and `LimitWatch` and `MoveBudget` are new. | 19 |
+| Detectors | 15 | 17 | `WitnessKeeper` and `Receipts` are new. | 22 |
+| Throttles | 17 | 19 | `Throttle` is gone, and `LoadLimit` has replaced `LoadWindow`. `Intake`, `LimitWatch` and `MoveBudget` are new. | 20 |
 | Clocks | 8 | 8 | None | 8 |
 
 The review left out `Lateness`, `StartWatch`, `Repairs`, `Reach`, `io::Waits` and `HandshakeTriage`, which 0.4.1 had too.
