@@ -118,8 +118,46 @@ The price is that a rehearsal with the real folder makes the real primary read-o
 
 The lag is the period, plus the time to save a period's changes and load them. All three shrink with the period, so points now come every two seconds. That costs half as many freezes and files again.
 
-These are scaled down: the aim was 10 GB, and both runs of that size were given up. With 30 million keys on that machine's one disk, the backup had not finished its base after 270 s.
-With 10 million values of 1,000 bytes in memory, the first load had not ended after 190 s, and we do not know which stage took the time. Whether a base of that size is slow or stalls is open.
+## At 10 GB
+
+The first two runs of that size were given up. With 30 million keys on one disk, the backup had not finished its base after 270 s. With 10 million values of 1,000 bytes in memory, the first load had not ended after 190 s, which included the base.
+The benchmark did not say which stage took the time, so we first made it time each.
+
+It was no stall. A base of 974 MiB ran at 25 MiB/s, which comes to seven minutes for 10 GiB.
+
+- **A base's pages had 128 KiB.** An owner gives 1 MiB only to a scan that names a position, and a base reads the latest rows. Each page also costs its mark, and a read of the feed from the mark before. So a job spent its time in round trips. A backup's scans now get the large pages.
+- **A first load scanned the cluster before each MiB that it wrote,** to find keys to remove. Each scan had a replica sort its newest rows. The load now looks once for the first key that a stretch holds, and compares only from there on.
+
+Each change touches one stage alone. These are single runs with 3 million keys, at 50,000 writes/s on six cores of a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| The base, with large pages | 39.5 s | 7.7 s |
+| The first load, with one look | 20.8 s | 15.2 s |
+
+The rest are single runs of `benchmarks/secondary.py --dir /dev/shm --json-values --feed-retention 20s`, with no limit on the base's rate. Both clusters share one machine. Values have 300 bytes, and the base compresses to a sixth.
+Random values of that size would not fit: six copies, the feed's log and the folder come to over 100 GB. The runs on 32 cores had an idle machine, and `--compute-lanes 3 --pool-size 3GiB`.
+
+| Rows | Cores | Writes/s | The backup's jobs | Base | First load | Catching up | Lag: least, median, most | Promotion | The primary's worst write |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.05 GiB | 32 | 300,000 | 4 | 9.7 s | 3.0 s | 0.7 s | 1.2, 2.1, 3.2 s | 0.3 s | 73 ms |
+| 10.5 GiB | 32 | 300,000 | 4 | Given up after 100 s | | | | | |
+| 1.05 GiB | 32 | 300,000 | 12 | 4.1 s | 2.7 s | 0 s | 0.6, 1.6, 2.7 s | 0.3 s | 46 ms |
+| 10.5 GiB | 32 | 300,000 | 12 | 49 s | 47 s | 81 s | 2.0, 3.2, 4.8 s | 0.4 s | 899 ms |
+| 9.5 GiB | 14, shared | 100,000 | 8 | 43 s | 52 s | 7 s | 0.5, 1.5, 2.6 s | 0.3 s | 304 ms |
+
+The lag was sampled for 15 s. No write was refused, and each promoted cluster was equal to the backup's point.
+
+We took the second row for a stall, and searched the page reader and the feed for a cost that grows with a range's size. There was none, and a profile was flat. The first row already predicts 100 s. A job waits for round trips, and gets about 30 MiB/s under that load,
+which is about what the default `--rate` allows it. With the limit lifted, more jobs are what helps.
+
+What is left:
+
+- **Half the peak is not shown.** One cluster alone peaks at 1.6 million writes/s on that machine. At 300,000 the two clusters and the three commands already used 24 of its cores.
+- At that rate the secondary loads changes only about 1.6 times as fast as they come, so catching up took longer than the first load. The lag had little room below 5 s.
+- The primary's worst write is not traced. The unlimited base, the other cluster and the merges after the bulk fill all shared its cores.
+- A job could ask for one mark for several pages, on the same connection. That was not built, since the default rate is the limit now.
+- A backup on 60 crowded nodes [took no point for 30 s](three-hundred-processes.md). A point needs one freeze of all ranges that delays no commit by over 20 ms, and there ranges changed owners 50 times a second. A longer freeze would only move the harm to the writes, so we left that.
 
 ## What the tests catch
 
@@ -129,6 +167,9 @@ With 10 million values of 1,000 bytes in memory, the first load had not ended af
 | Reads ignore the pin | `test_reads_show_whole_points_through_faults` |
 | Ranges do not hide | The same |
 | The secondary's clocks run on | `test_keys_expire_with_its_points_and_emptied_ranges_are_joined` |
+| A recovery names no phase | `test_a_recovery_amid_a_shared_load_is_mended` |
+| The planner keeps no hint of the phase | `test_it_stays_a_secondary_although_no_copy_of_any_key_is_left` |
+| A promotion leaves no notice | `test_a_restore_that_was_paused_amid_a_load_writes_nothing_after_a_promotion` |
 | Range deletes are left out | `test_a_planned_switch_loses_nothing_and_is_reversed` |
 
-The simulator does not run a secondary.
+The three rows on recoveries and the notice were tried together, on the build from before those rules. The simulator does not run a secondary.
