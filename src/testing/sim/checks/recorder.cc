@@ -208,6 +208,10 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
       const bool all_are_up = call.began >= must_succeed_from_ && !has_exile_;
       allowed = (writes ? ClocksMayRefuseWrite : ClocksMayRefuseRead)(world_, all_are_up);
       if (writes) refused_for_clocks_[call.client] = tick_;
+    } else if (status.message.starts_with("wrong clocks have moved the range's time")) {
+      // Calls name no Unix times, so the deadline must be that of a key in another group.
+      allowed = allowed || (call.spans_groups && ClocksMayHaveMovedTime(world_));
+      refused_for_clocks_[call.client] = tick_;
     } else if (status.message == wire::Write::kOvertaken) {
       // Slow disks can hold a write at a hot key for that long in a healthy cluster too.
       allowed = allowed || is_overdue;
