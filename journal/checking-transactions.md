@@ -78,3 +78,10 @@ No check notices if a client no longer holds its other parties' writes back afte
 It now follows what was built: each Prepare has a new id, and a home may give one intent up and keep the others. It also has splits, and former owners that still answer.
 It passes with up to 1.2 million states, and each of 18 removals fails. The usual cases take 45 s of one core.
 It cannot show the stalls and livelocks above, as it has no queues of waiters and no time.
+
+## A refusal that the simulator did not know
+
+Two of 13,334 seeds failed on a `BUSY` after the cluster had healed: "wrong clocks have moved the range's time past that deadline". Both were beyond the promises. A transaction met a key of another group whose deadline the home's logged time had passed, though its clocks had not.
+In one the logged time was 99 ms ahead of the earliest clock, and in the other 4.9 s. The manual prescribes that refusal, since the key would otherwise vanish early, but the checker had no rule for it.
+
+It now excuses that message only for a call across groups, and only where two memory nodes' clocks have been wrong, or two nodes have started beside a wrong one. With one wrong clock it still fails a seed.
