@@ -20,7 +20,7 @@ An attempt to show it with real processes failed: 51 million pipelined `GET`s ga
 
 ## What was run
 
-The recorded test's clients send short pipelines, so their batches are small. [test_medley.py](../tests/test_medley.py) adds clients that fill them: three Redis connections with deep pipelines,
+The recorded test's clients send short pipelines, so their batches are small. test_medley.py adds clients that fill them: three Redis connections with deep pipelines,
 and a C++ program with 2,000 calls in flight. Each is the only writer of its keys, so every answer can be judged at once. The usual recorded clients and their checks run beside them.
 
 Faults overlap at random: kills, freezes, clean stops, cuts, lost packets, held connections, splits and moves, an old or empty disk while another copy lags, a drain, and a crash of everything.
@@ -41,7 +41,7 @@ The upgrade starts on 0.4.1, with a client of each library, and has faults betwe
 Each row is one run, and counts successful calls. The sanitizers reported nothing. The recorded test's `witnesses.py`, `tides.py` and `stuck.py` passed one seed each on 72f36377.
 On 151e866d, the upgrade and two more runs were stopped for lack of time before their answers were judged. The later changes to the product, up to e5c31975, were only read.
 
-[test_any_two_disks.py](../tests/test_any_two_disks.py) puts back or empties two of five disks, amid other faults. In 12 seeds, on two earlier builds, each key was right or refused.
+test_any_two_disks.py puts back or empties two of five disks, amid other faults. In 12 seeds, on two earlier builds, each key was right or refused.
 With four disks and etcd's folder put back, which no promise covers, the test does report the loss.
 
 Three early runs of `test_medley.py` failed by mistakes of the test itself. Its keys lay in a recorded interval, it started memory nodes before etcd, and it took an old node's `ERR` for `ADDBY` as a violation.

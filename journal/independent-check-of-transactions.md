@@ -51,7 +51,7 @@ Two late changes excuse a refusal, and no answer. An overdue `EXPIRE` may be ove
 
 ## What was run
 
-[test_crossings.py](../tests/test_crossings.py) is new. Four connections send pipelines of up to 60 commands and transactions across four ranges, and each reply must be that of one command after another.
+test_crossings.py is new. Four connections send pipelines of up to 60 commands and transactions across four ranges, and each reply must be that of one command after another.
 Transactions also move money among shared accounts, and prolong keys that live for milliseconds. A reader of the feed and a secondary must conserve that money, and end with the primary's rows. Nodes of both clusters are killed and frozen, and ranges move and split.
 
 The machine was overloaded throughout, so up to a half of those commands got `BUSY`, and no run says anything about waits.
