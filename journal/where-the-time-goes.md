@@ -231,9 +231,50 @@ A memory node's threads took about 0.6 of its four cores. So the machines mostly
 
 The questions: which rule refuses a proxy's commands at full size, and what do they wait for? Do more lanes or more connections help? Where does each kind of node spend its CPU?
 
+This was 7c9b3fbf, timed for 24 s on starved hosts. The wire model then missed 17.6%, with a median of 23 ms.
+
+| Run | Loaded after, s | Write: median; worst, ms | Missed | Refused | CPU: compute; memory, µs | Cores taken from the load machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| Proxies | 26 / 30 / 43 | 108; 637 | 98%; 1.37M a second were carried | 11% | 14.9; 19.6 | 1.3 / 2.5 / 4.9 |
+| C++ client | 28 / 28 / 29 | 35; 640 | 28% | None | 9.4; 14.5 | 2.3 / 3.2 / 3.9 |
+| Proxies with four lanes | 30 / 33 / 36 | 133; 1,241 | All; 1.25M | 21% | 18.1; 24.0 | 1.9 / 4.2 / 4.4 |
+
+Nearly all refusals came from three proxies whose [limit had latched](redis-window.md#the-limit-latched-too). More lanes only took more CPU, and more connections were not tried. [Trials of the cure](redis-peak.md#proxies-at-full-size-again) ran on another cluster.
+The profiles are flat. Copying bytes is the largest item of a lane, at about an eighth, and on a memory node no function has over 5%.
+
 ## The release
 
 The questions: what does 0.5.0 hold through both interfaces, in three runs each? On the same machines, do the port's changes lower the refusals?
+
+The release's code is that of 5e1ab26f, and "before" is 7c9b3fbf. Both were built with Clang. The rows are in their order. The C++ client was timed for 60 s, and proxies for 30. These hosts were starved throughout. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%; worst, ms | Missed | Refused | Carried, million/s | Cores taken from the compute machines | Take-overs a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The model, on machines that had just started | | 1,207; over 2,000 | 65% | | | | |
+| C++ client | 24 / 25 / 25 | 30; 245; 1,806 | **16%** | 0.23% | 1.79 | 1.6 / 3.8 / 4.1 | 11 |
+| Proxies | 31 / 34 / 46 | 277; refused; **12,920** | All | 3.0% | 1.51 | 1.2 / 3.0 / 4.2 | 14 |
+| Proxies, before | 27 / 39 / 52 | 206; refused; 1,521 | 99% | 4.0% | 1.54 | 1.5 / 2.5 / 4.0 | 14 |
+| The model | | 18; 244; 600 | 12% | | | | |
+| C++ client | 29 / 29 / 29 | 29; 120; 650 | **12%** | 0.09% | 1.80 | 1.2 / 3.1 / 3.8 | 6 |
+| Proxies | 35 / 49 / 52 | 432; refused; 1,923 | All | 14% | 1.50 | 0.9 / 3.7 / 4.6 | 17 |
+| Proxies, before | 34 / 37 / 56 | 141; refused; 1,264 | All | 14% | 1.45 | 1.4 / 2.6 / 4.6 | 6 |
+| The model | | 19; over 2,000 | 21% | | | | |
+| C++ client | 29 / 29 / 32 | 35; 772; 2,275 | **28%** | 0.07% | 1.79 | 1.7 / 3.9 / 4.5 | 15 |
+| Proxies | 43 / 54 / 56 | 587; refused; **19,827** | All | 7.4% | 1.42 | 1.6 / 4.0 / 4.3 | 23 |
+| Proxies, before | 37 / 48 / 49 | 323; refused; 2,027 | All | 9.7% | 1.29 | 1.4 / 4.0 / 4.2 | 17 |
+| The model | | 20; over 2,000 | 21% | | | | |
+
+In the second run through the C++ client, a lane computed or sent for 0.39 / 0.53 / 0.56 of the time, and waited for a core for 0.04. A memory node's threads took 0.65 of its four cores, and the tunnel 1.5 of a compute machine's eight.
+A write waited 1.1 ms to be read and 1.5 to 1.8 to be sent at each crossing of the owner, and 18 for a replica. So the machines mostly waited, and the last ones were those whose host took half of their cores. The C++ client's refusals were nearly all for a range's backlog.
+
+**On such hosts the port's changes are no gain.** Proxies carry as much as before and refuse a little less, but **their median is 1.3 to 3 times as long, and in two runs of three some connections fell 13 and 20 s behind.** Three changes may have a share, and they were not run apart:
+
+- Limits are now lifted when they cost rate, so queues stand at the owners. Owners refused 8 to 17 times as many writes for lack of CPU.
+- [Two silent memory nodes fence a port again](missed-copies.md), which is the safe rule. In the second run the proxies were fenced 16 times a second, against 3, and owners turned down 194,000 overtaken writes a second, against 9,000.
+- Deep pipelines keep replies back, so fewer of their writes are given up.
+
+The wait of 13 s was inside one proxy's windows, for about 4% of its writes, and that proxy refused nothing for overload. It had repeated 4,600 lookups, ten times as many as the others. My guess is a hot key's `GET`s, which are sent again one after another once a fail-over has made their answers incomparable.
+A window holds many seconds of such a chain before it is full, and only a full window counts as overload.
 
 ## What stands in the way
 
