@@ -240,7 +240,7 @@ This was 7c9b3fbf, timed for 24 s on starved hosts. The wire model then missed 1
 | Proxies with four lanes | 30 / 33 / 36 | 133; 1,241 | All; 1.25M | 21% | 18.1; 24.0 | 1.9 / 4.2 / 4.4 |
 
 Nearly all refusals came from three proxies whose [limit had latched](redis-window.md#the-limit-latched-too). More lanes only took more CPU, and more connections were not tried. [Trials of the cure](redis-peak.md#proxies-at-full-size-again) ran on another cluster.
-The profiles are flat. Copying bytes is the largest item of a lane, at about an eighth, and on a memory node no function has over 5%.
+The profiles are flat. Copying bytes is the largest item of a lane, at about a seventh, and on a memory node no function has over 5%.
 
 ## The release
 
