@@ -29,10 +29,18 @@ With a lookup's wait for locks left out of the product, it showed a stale value 
 
 ## What was found
 
-`weir promote --at-least` succeeded at an earlier point if a promotion was already under way or done. That was found by reading.
+**A write that its client had given up landed on a later one.** It was part of a long pipeline whose replies were lost. The port counted a reply as progress once it was written, so the dead connection's writes never grew too old.
+That was found by reading. An aimed test showed it in 8 of 8 tries, and in 0.4.1 too. [It is fixed](redis-window.md#only-replies-that-arrive), except behind a relay that acknowledges replies, or with a full receive buffer. I did not reproduce those two.
 
-By reading, too: until an upgrade is finished, a write across groups whose owner fails gets `UNKNOWN` in place of its refusal. The next owner cannot rule out that the last one knew the higher level.
-The write changes nothing. That is the likely cause of 145 such answers in the first upgrade below, where the old client had none.
+**`weir backup` exited at its first transaction across groups.** Six of seven recorded runs failed, soon after owners had begun to refuse the feed's readers of 0.4.1. A call that is encoded before its handshake leaves out the newer fields, so a new reader looked old.
+By reading, the same hole had let a new reader show half of a transaction. Such a read is now sent again. The other fields that a request can lose so have safe defaults.
+
+**`weir promote --at-least` succeeded at an earlier point** if a promotion was already under way or done. That was found by reading, and is fixed.
+
+**A part that is stuck could hold up its lane's intake of transactions.** That was found by reading. What remains of it is among the [known issues](../docs/known-issues.md).
+
+**`UNKNOWN` during an upgrade.** By reading, too: until an upgrade is finished, a write across groups whose owner fails gets `UNKNOWN` in place of its refusal. The next owner cannot rule out that the last one knew the higher level.
+The write changes nothing. That is the likely cause of 145 and 93 such answers in the upgrades with seeds 61 and 81, where the old client had none.
 
 ### The tide that was not judged
 
@@ -51,6 +59,10 @@ The test now counts any cut with the prefix, and so also demands that such a cut
 | The simulator's search looks ahead for conditions. | It only gives up branches. An order is still accepted only after all its steps have been replayed, so a mistake here could raise a false alarm, but hide nothing. |
 | `DiskBudget` expects 256 MiB of journal where it expected 150. | That is the new rule, and [space](../docs/space.md) states it. The old expectation is kept for a node that is not busy. |
 | Tests of full disks and of damage write random values. | The sizes and assertions are the same, and zeros would have filled no disk. Damage to a compressed file has a test of its own, of one flipped bit. |
+| The simulator's checker excuses [a refusal under two wrong clocks](checking-transactions.md#a-refusal-that-the-simulator-did-not-know). | The write must still never land. It does not check that the call met a deadline, so a needless refusal under such clocks would pass. |
+| The release's other changed tests: of abandoned writes, lease periods, recovery, standbys, intents and fences | None accepts a wrong answer. |
+
+I loosened one test myself. With seeds given, `test_overloads` demanded a continuous backup without gaps, though [full disks drop the feed's log](../docs/feed.md). It now runs none. Its dumps and its other checks remain.
 
 ## What was run
 
@@ -61,3 +73,19 @@ The test now counts any cut with the prefix, and so also demands that such a cut
 | The upgrade from 0.4.1 in `test_medley.py`, seed 61 | The same | Passed |
 | The deep C++ client under 35 single faults | The same | 611,039 answers, 59,778 of them across groups. None was wrong, `BUSY` or `UNKNOWN`. |
 | `test_tides`, seed 45, disk, three of its faults | The same | Passed |
+| Folders of 5e72831f, stopped under both settings of `--ack` and killed under `disk`, opened in place | Give the recorded tests six cores under ASan too | Whole |
+| Recorded, seed 71: abandons, partitions, stuck and overloads (memory), two lost (disk), `test_crossings.py`. Seed 72: transfers (disk, TLS), and the upgrade | Send a read of the feed again if it left before its handshake | Passed; the overloads only after the change above |
+| The upgrade from 0.4.1, one node at a time under the recorded check, seed 81 | Record why transfers collapsed past their peak, and what the intake gains | Passed |
+| Recorded under `--ack memory`: transfers and the medley of five (seed 81); partitions and overloads (83) | The same | Passed |
+| Recorded under `--ack disk`: abandons (82); crashes, rebalances, damage and the medley of five (83); transfers (84) | The same | Passed |
+| The recorded witnesses (83), `test_crossings.py` (81) and `test_twins.py` (83) | The same | Passed |
+
+Those last 14 runs were of the release's product code. Each had one seed, and two to four cores of an overloaded machine, so they say nothing about speed.
+
+## What was not checked
+
+- The sanitizers, the simulator's sweeps, the Spin models, and separate machines.
+- The other recorded scenarios, such as power cuts, cold crashes, any two disks, replacements, absences and backups, and `test_tides` in full.
+- Going back in an upgrade, and `weir init --clone`.
+- The deep C++ client under single faults, and the folders of 5e72831f, on the release's code. Both ran only at the earlier commits above.
+- Parts of the leases and of the control plane were not read.
