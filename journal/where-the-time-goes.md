@@ -276,6 +276,10 @@ A write waited 1.1 ms to be read and 1.5 to 1.8 to be sent at each crossing of t
 The wait of 13 s was inside one proxy's windows, for about 4% of its writes, and that proxy refused nothing for overload. It had repeated 4,600 lookups, ten times as many as the others. My guess is a hot key's `GET`s, which are sent again one after another once a fail-over has made their answers incomparable.
 A window holds many seconds of such a chain before it is full, and only a full window counts as overload.
 
+### The port's changes, one at a time
+
+The questions: which of them lengthens the proxies' waits, and does the release do as well as the earlier builds on hosts that are not starved?
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
