@@ -263,11 +263,13 @@ The release's code is that of 5e1ab26f, and "before" is 7c9b3fbf. Both were buil
 | Proxies | 43 / 54 / 56 | 587; refused; **19,827** | All | 7.4% | 1.42 | 1.6 / 4.0 / 4.3 | 23 |
 | Proxies, before | 37 / 48 / 49 | 323; refused; 2,027 | All | 9.7% | 1.29 | 1.4 / 4.0 / 4.2 | 17 |
 | The model | | 20; over 2,000 | 21% | | | | |
+| C++ client for 30 s, with a compute and a memory node frozen half-way | 23 / 25 / 27 | 32; 923; 1,513 | 26% | 0.21% | 1.76 | 1.2 / 2.4 / 3.4 | 10 |
+| The model | | 24; over 2,000 | 31% | | | | |
 
 In the second run through the C++ client, a lane computed or sent for 0.39 / 0.53 / 0.56 of the time, and waited for a core for 0.04. A memory node's threads took 0.65 of its four cores, and the tunnel 1.5 of a compute machine's eight.
 A write waited 1.1 ms to be read and 1.5 to 1.8 to be sent at each crossing of the owner, and 18 for a replica. So the machines mostly waited, and the last ones were those whose host took half of their cores. The C++ client's refusals were nearly all for a range's backlog.
 
-**On such hosts the port's changes are no gain.** Proxies carry as much as before and refuse a little less, but **their median is 1.3 to 3 times as long, and in two runs of three some connections fell 13 and 20 s behind.** Three changes may have a share, and they were not run apart:
+**On such hosts the port's changes are no gain.** Proxies carry as much as before and refuse a little less, but **their median is 1.3 to 3 times as long, and in two runs of three some connections fell 13 and 20 s behind.** Three changes may have a share:
 
 - Limits are now lifted when they cost rate, so queues stand at the owners. Owners refused 8 to 17 times as many writes for lack of CPU.
 - [Two silent memory nodes fence a port again](missed-copies.md), which is the safe rule. In the second run the proxies were fenced 16 times a second, against 3, and owners turned down 194,000 overtaken writes a second, against 9,000.
@@ -280,12 +282,44 @@ A window holds many seconds of such a chain before it is full, and only a full w
 
 The questions: which of them lengthens the proxies' waits, and does the release do as well as the earlier builds on hosts that are not starved?
 
+The second stays open, as the next cluster's hosts were starved too: they took about one core of the median compute machine. The model missed 21%, 7% and 17%, before, between and after the two rounds. In each round the C++ client ran first, for 40 s.
+It missed 10% and 13%, with medians of 26 and 30 ms, and 0.25% and 0.05% were refused. Proxies ran for 24 s, in one order and then in the reverse. No answer was wrong.
+
+| Proxies | Carried, million/s | Refused, % | Not sent, % | Median write, ms | Worst, s | Overtaken at owners, thousand/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1.37, 1.64 | 10.4, 3.9 | 11.7, 4.0 | 155, 220 | 1.1, 1.1 | 5, 13 |
+| **The release** | 1.72, 1.73 | 2.8, 2.1 | 0.4, 1.1 | 315, 206 | 1.9, 2.1 | 25, 18 |
+| It never lifts limits | 1.58, 1.69 | 6.3, 2.1 | 5.5, 3.7 | 157, 98 | 1.1, 1.1 | 3, 2 |
+| It keeps no replies back for deep pipelines | 1.73, 1.65 | 2.9, 4.4 | 0.1, 1.8 | 319, 277 | 3.2, 6.0 | 29, 39 |
+
+**Lifting the limits is a trade: 2% to 9% more writes are carried, and they wait twice as long.** It also brings the waits of several seconds. The kept replies are not the cause, and save some refusals. The restored fence is in all three new builds, and the third row shows that it need not cost much.
+Nearly all writes were late with every build. The release lifts limits, since without that single proxies have fallen to almost nothing. That choice was made before these runs, and they do not clearly support it. A limit that follows the best rate, in place of none at all, is the next thing to try.
+
+## One machine, at the release
+
+This was 5e1ab26f, built with GCC, on 32 cores that ran nothing else, after 90 GB of its memory had been touched once. [The manual](../docs/performance.md#one-machine) has the commands and the figures.
+`benchmarks/headline.py` ran it in turn with 0.4.1, and the host kept the cores waiting for 6, 13 and 2 s in those three rounds.
+
+| | 0.4.1 | The release | The aim |
+| --- | --- | --- | --- |
+| C++ client: peak, thousand writes/s | 1,105, 955, 1,256 | 1,704, 1,420, 1,772 | 2,400 |
+| Its CPU-s a million | 8.5, 9.8, 7.8 | 5.6, 6.6, 5.5 | 4 |
+| At 700,000: median write, ms; missed | 5.0, 31, 5.1; 41% in the second | 5.0, 5.8, 4.6; none | |
+| Redis protocol: peak | 285, 273, 360 | 644, 653, 868 | 1,200 |
+| Its CPU-s a million | 28, 31, 22 | 16, 15, 12 | 1.3 times the C++ client's |
+| At 200,000: median write, ms; missed | 11, 10, 7.1; 2% and 4% in the first two | 9.8, 9.8, 7.7; none | |
+
+The Redis peak was 859,000 to 874,000 for 1cc6ed38 on another day. The two low runs here had a busier host, on which 0.4.1 was as much slower, so no loss is shown. The two builds were not run in turn.
+
+**1.8 million writes/s were held for a minute in two runs of three,** after a warm-up of 10 s. In the third the host kept the cores waiting for 128 s, and the cluster [fell behind](falling-behind.md).
+An earlier benchmark had been stopped by its time limit just before each of those runs, and may have left an idle cluster.
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
 | --- | --- |
-| On these machines nothing holds 50 ms. | The model missed between 0.5% and 41% in every run, and its worst write never took under 190 ms on these six clusters. |
-| The median is 1.3 times the model's. | The third copy costs 2.7 ms and a fifth to a third of the late writes. Each crossing of the owner costs 2 ms. Shorter periods give it back in packets. |
-| A machine that turns slow makes writes late for a second or two. Where most are starved, Weir refuses writes, and can miss more than the model. | 54% against 32%, with 1.3% refused. |
-| CPU is five times the limit. | A memory node has over 6,000 wake-ups a second, and about half of its time is the kernel's. No function of a lane has 4%. |
-| Proxies do not carry the load in time. | A deep pipeline waits for the slowest of twenty owners, and for every move. Its median was 74 ms. |
+| On these machines nothing holds 50 ms. | The model missed between 0.2% and 65% in every run, and its worst write never took under 120 ms. One quiet machine holds the whole rate. |
+| The median is 1.3 to 1.7 times the model's. | The third copy costs 2.7 ms and a fifth to a third of the late writes. Each crossing of the owner costs 2 ms. Shorter periods give it back in packets. |
+| A machine that turns slow makes writes late for a second or two. Where many are starved, Weir refuses writes, and can miss more than the model. | The release refused 0.05% to 0.25% in all six runs on such hosts, for a range's backlog. |
+| CPU is five times the limit. | A memory node has over 6,000 wake-ups a second, and about half of its time is the kernel's. Only copying has over 4% of a lane. |
+| Proxies do not carry the load in time. | A deep pipeline waits for the slowest of twenty owners, and for every move. Its median was 62 to 74 ms on fair hosts, and 200 to 600 on starved ones. |
