@@ -311,6 +311,17 @@ This was 5e1ab26f, built with GCC, on 32 cores that ran nothing else, after 90 G
 
 The Redis peak was 859,000 to 874,000 for 1cc6ed38 on another day. The two low runs here had a busier host, on which 0.4.1 was as much slower, so no loss is shown. The two builds were not run in turn.
 
+Two other shapes ran once each, in turn with 0.4.1. Expiring keys were not timed, since that shape has no closed loop.
+
+| Peak: thousand writes/s; CPU-s a million | 0.4.1 | The release |
+| --- | --- | --- |
+| `scan-heavy`, C++ client | 248; 31 | 320; 26 |
+| `scan-heavy`, Redis protocol | 96; 77 | 126; 62 |
+| `mixed-sizes`, C++ client | 5.8; 1,090 | **4.7; 2,065** |
+| `mixed-sizes`, Redis protocol | 4.8; 1,728 | 5.3; 1,695 |
+
+Large values through the C++ client may have become slower. That is not traced, and the host kept the cores waiting for 31 s in that round. At a steady 2,800 a second they took 9% more CPU than in 0.4.1.
+
 **1.8 million writes/s were held for a minute in two runs of three,** after a warm-up of 10 s. In the third the host kept the cores waiting for 128 s, and the cluster [fell behind](falling-behind.md).
 An earlier benchmark had been stopped by its time limit just before each of those runs, and may have left an idle cluster.
 
