@@ -17,9 +17,8 @@ from waiting import wait_until
 
 
 def contents(*folders):
-    """Without drafts, which a kill may leave behind and any start removes."""
     return {path: path.read_bytes() for folder in folders for path in folder.rglob("*")
-            if path.is_file() and not path.match(".*.tmp")}
+            if path.is_file()}
 
 
 def refusal(cluster, name, *flags):

@@ -24,7 +24,6 @@ enum class Refusal : uint8_t {
   kLife,
   kLane,
   kOvertaken,
-  kLocked,
 };
 
 // What the client is told. Empty for kNone.

@@ -104,8 +104,7 @@ struct Renewal {
   WEIR_FIELDS(asked, is_brief)
 };
 
-// The last replica set of a copy that is gone. For the copies that a node has forgotten, it is the
-// list of all memory nodes.
+// The last replica set of a copy that is gone.
 struct FreedSet {
   std::vector<std::string> members;
   uint64_t age = 0;  // In nanoseconds.
@@ -122,7 +121,7 @@ struct Renewed {
   Fixed64 clock;  // The memory node's, in nanoseconds from a random start.
   // Those of all its copies, at first and whenever they have changed.
   Since<12, std::optional<std::vector<std::vector<std::string>>>, IfUnknown::kOmit> replica_sets;
-  // With those.
+  // With those, the latest ones since its start.
   Since<13, std::vector<FreedSet>, IfUnknown::kOmit> freed_sets;
   WEIR_FIELDS(asked, clock, replica_sets, freed_sets)
 };

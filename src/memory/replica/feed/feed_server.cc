@@ -35,8 +35,7 @@ FeedServer::FeedServer(JobContext& context, rpc::Server& server, ReadGate& gate)
   server.Handle<wire::CopyLogFile>(serve);
   server.Handle<wire::FetchLogFile>(serve);
   server.Handle<wire::ListLogFiles>([this](rpc::ReplyTo to, const wire::ListLogFiles& request) {
-    wire::ListLogFiles::Reply page =
-        context_.node.log_archive.List(request.after, request.merged.value);
+    wire::ListLogFiles::Reply page = context_.node.log_archive.List(request.after);
     page.room.value = RoomOf(context_.node);
     server_.Reply(to, page);
   });

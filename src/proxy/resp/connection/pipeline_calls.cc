@@ -229,8 +229,7 @@ void Pipeline::ReadFeed(Request& request) {
           return ReadFeed(request);
         }
         if (wait_ms > 0) arrived = now;
-        OnAnswer(request, status,
-                 [&](Writer reply) { WriteFeedPage(reply, page, asked.with_times); });
+        OnAnswer(request, status, [&](Writer reply) { WriteFeedPage(reply, page); });
       });
 }
 
