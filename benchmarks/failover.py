@@ -2,7 +2,7 @@
 """Measures how long writes wait when nodes of a loaded local cluster fail.
 
 One `weir bench` runs throughout. Each trial strikes a node, waits until the cluster is healthy
-without it, and brings it back. docs/performance.md describes the method.
+without it, and brings it back.
 """
 
 import argparse

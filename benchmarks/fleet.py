@@ -12,12 +12,16 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 ETCD = "http://127.0.0.1:2379"
 CORES = os.sched_getaffinity(0)
+DEEDS = {"copies_freed": "replica_discards", "searches": "owner_searches",
+         "takeovers": "owner_takeovers", "failovers": "owner_failovers", "alarms": "lease_alarms",
+         "marks": "journal_asked_marks"}
 now = time.monotonic
 
 Row = dict[str, Any]
@@ -26,7 +30,7 @@ Figures = Any  # A Counter of floats, by name.
 
 def page(url: str) -> Figures:
     values: Figures = Counter()
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=30) as got:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as got:
         for line in got.read().decode().splitlines():
             if line and line[0] != "#" and "_bucket{" not in line:
                 series, value = line.rsplit(" ", 1)
@@ -47,6 +51,7 @@ class Fleet:
         self.nodes: dict[str, Row] = {}
         self.processes: dict[str, Any] = {}
         self.began, self.cluster_id = now(), ""
+        self.spent_before: Figures = Counter()
         self.out: Row = {"nodes": flags.nodes, "cores": len(CORES),
                          "compute_args": flags.compute_args,
                          "rate": flags.rate_per_node * flags.nodes, "wrong": 0, "stuck": []}
@@ -166,7 +171,9 @@ class Fleet:
             return Counter()
 
     def totals(self, *roles: str) -> Figures:
-        return sum((self.metrics(name) for role in roles for name in self.names(role)), Counter())
+        with ThreadPoolExecutor(8) as pool:
+            names = [name for role in roles for name in self.names(role)]
+            return sum(pool.map(self.metrics, names), Counter())
 
     def cheap_sample(self) -> Row:
         cpu: Figures = Counter()
@@ -187,6 +194,15 @@ class Fleet:
         return {"at": now(), "cpu": cpu, "ticks": sum(sum(row) for row in ticks),
                 "idle": sum(row[3] + row[4] for row in ticks), "packets": int(tcp["OutSegs"]),
                 "connections": int(tcp["CurrEstab"]) // 2}
+
+    def spent(self) -> Row:
+        """What the cluster has used and done since the last call."""
+        sample, totals = self.cheap_sample(), self.totals("compute", "memory")
+        sums = Counter({"k_packets": sample["packets"] / 1e3, **sample["cpu"],
+                        **{name: totals[f"weir_{series}_total"] for name, series in DEEDS.items()}})
+        grown, self.spent_before = sums - self.spent_before, sums
+        return {name: round(value) for name, value in sorted(grown.items())
+                if value >= (self.flags.nodes / 50 if "/" in name else 0.5)}
 
     def measure(self, seconds: float = 0) -> Row:
         """What the cluster costs from now on. Each rate is for one second."""

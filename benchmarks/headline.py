@@ -19,7 +19,8 @@ from harness import local_cluster, sample_bench, use_program, words_of
 TOP = Path(__file__).resolve().parents[1]
 # For 32 cores. Each is a rate that 0.4.1 carried.
 RATES = {"client": 700_000, "resp": 200_000}
-PEAK_OPTIONS = {"client": {"threads": 8, "window": 4096}, "resp": {"threads": 8}}
+# With fewer in flight, a closed loop measures only the waits.
+PEAK_OPTIONS = {"threads": 8, "window": 4096}
 
 
 def program_of(build: str) -> Path:
@@ -48,7 +49,7 @@ def bench(flags: argparse.Namespace, **options: object) -> Any:
 
 
 def figures_of(flags: argparse.Namespace, interface: str) -> dict[str, float]:
-    peak = bench(flags, interface=interface, closed_loop=True, **PEAK_OPTIONS[interface])
+    peak = bench(flags, interface=interface, closed_loop=True, **PEAK_OPTIONS)
     rate = round(RATES[interface] * flags.scale)
     steady = bench(flags, interface=interface, rate=rate)
     writes = steady["writes"]

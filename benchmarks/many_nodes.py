@@ -30,8 +30,8 @@ from pathlib import Path
 
 from fleet import ETCD, Figures, Fleet, Row, now
 
-STEPS = ["idle", "status", "snapshot", "load", "resp", "proxies", "failover", "restart"]
-EVENTS = ["marks", "pair", "fill", "grow", "drain", "zone", "replace"]
+STEPS = ["idle", "status", "snapshot", "backup", "load", "resp", "proxies", "failover", "restart"]
+EVENTS = ["marks", "pair", "fill", "grow", "drain", "zone", "replace", "recover"]
 CRASH = re.compile(r"broken invariant|terminate called|Sanitizer")
 
 
@@ -45,6 +45,7 @@ def parse_flags() -> argparse.Namespace:
     add("--compute", type=int, help="of the nodes; a third by default")
     add("--fill-keys", type=int, default=1_000_000, help="for the step fill")
     add("--ranges-per-node", type=int, default=50)
+    add("--splitters", type=int, default=1, help="commands that make the ranges, side by side")
     add("--rate-per-node", type=int, default=20, help="SETs a second, with as many lookups")
     add("--keys-per-node", type=int, default=1000)
     add("--pool-size", default="256MiB")
@@ -87,17 +88,18 @@ class Run(Fleet):
             due = sorted(set(range(0, total, step)) - done)
             done.update(due)
             keys = [f"--and=ledger/{{trip:{number * 16**6 // total:06x}" for number in due]
-            size = max(len(keys) // 12 + 1, 100)  # One command makes its splits one at a time.
-            with ThreadPoolExecutor(12) as pool:
-                list(pool.map(self.split, (keys[i:i + size] for i in range(0, len(keys), size))))
-            if step > 1:  # Copies follow an owner after 15 s, which costs less while they are few.
-                self.rest("spread", 17 if len(done) > count else 2)
+            count_each = len(keys) // self.flags.splitters + 1
+            with ThreadPoolExecutor(self.flags.splitters) as pool:
+                list(pool.map(self.split, (keys[first:first + count_each]
+                                           for first in range(0, len(keys), count_each))))
+            self.note(f"split_into_{len(done)}", self.spent())
+            # Copies follow an owner after 15 s, which costs less while they are few.
+            self.rest("spread", 17 if len(done) > count else 2)
+            self.note(f"rest_with_{len(done)}", self.spent())
             if self.out["stuck"]:
                 self.note("unsettled", self.measure())
                 raise RuntimeError(f"the cluster does not settle with {len(done)} ranges")
-            print(f"{now() - self.began:6.1f} {len(done)} ranges", file=sys.stderr, flush=True)
         self.note("split_s", round(now() - began, 1))
-        self.note("spread_s", self.rest("spread", 8))
         self.note("layout", self.layout())
 
     def step_idle(self) -> None:
@@ -125,6 +127,45 @@ class Run(Fleet):
 
     def step_snapshot(self) -> None:
         self.note("snapshot_ms", self.snapshots(4))
+
+    def step_backup(self) -> None:
+        """A point is taken every 3 s, so one that takes 2 s leaves a lag of up to 5."""
+        self.nodes["backup"] = {"metrics": "127.0.0.1:3999"}
+        with self.load() as result:
+            began = now()
+            self.launch("backup", [self.weir, "backup", str(self.dir / "backup"),
+                                   f"--etcd-endpoints={ETCD}", "--metrics=127.0.0.1:3999"])
+            lags = [0.0]
+
+            def has_a_point() -> bool:
+                lags.append(self.metrics("backup")["weir_backup_lag_seconds"])
+                return lags[-1] < lags[-2]
+
+            first_s, began, lags = self.wait("backup", has_a_point, began), time.time(), []
+            while time.time() < began + self.flags.seconds:
+                lags.append(round(self.metrics("backup")["weir_backup_lag_seconds"], 1))
+                time.sleep(0.1)
+            ended = time.time()
+            self.stop(["backup"])
+        self.note("backup", {"first_point_s": first_s, "lag_s": [min(lags), max(lags)],
+                             **self.waits(result, began, ended)})
+
+    def step_recover(self) -> None:
+        """All nodes crash, and two zones of three lose their disks."""
+        computes, memories = self.names("compute"), self.names("memory")
+        self.stop(computes + memories)
+        for name in memories + computes:
+            if name in memories and self.nodes[name]["zone"] > 0:
+                shutil.rmtree(self.dir / name)
+            self.start(name)
+        self.wait("recover", lambda: all(node["up"] for node in self.status()["nodes"]))
+        time.sleep(5)
+        began = now()
+        done = self.command("recover", "--accept-loss", "--no-unlisted-nodes")
+        self.note("recover", {"exit": done.returncode, "s": round(now() - began, 1),
+                              "reopened": (done.stdout + done.stderr).count("Reopened "),
+                              "healthy_s": self.wait("recover", self.is_healthy, began),
+                              **self.spent()})
 
     def costs_under(self, name: str, *words: str) -> None:
         with self.load(*words) as result:

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures how long writes wait while a loaded local cluster spreads, grows, shrinks and restarts.
 
-Each scenario has a new cluster and one checked `weir bench`. docs/performance.md has the results.
+Each scenario has a new cluster and one checked `weir bench`.
 """
 
 import argparse

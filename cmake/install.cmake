@@ -30,7 +30,7 @@ write_basic_package_version_file(weirConfigVersion.cmake COMPATIBILITY SameMajor
 install(FILES ${PROJECT_BINARY_DIR}/weirConfigVersion.cmake DESTINATION ${package_folder})
 
 install(DIRECTORY packaging/etc packaging/systemd DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)
-install(FILES monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)
+install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)
 install(FILES README.md TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs examples journal TYPE DOC PATTERN build EXCLUDE PATTERN __pycache__ EXCLUDE)

@@ -29,7 +29,7 @@ at 1.8 million on these, and 6.4% on others. Each copy wrote 2.5 to 2.9 bytes to
 
 The worst write of a usual second waited 62 ms, and 105 of the 600 seconds had none over 50. It waited 221 ms when a memory node was cut off, 202 for a compute node,
 and 253 in a power cut of one of each; seconds without a fault had as much.
-No write of the load was unknown, and a [recorded check](../docs/promises.md#checking-a-cluster-of-your-own) beside it found every promise kept.
+No write of the load was unknown, and a [recorded check](../docs/testing.md#checking-a-cluster-of-your-own) beside it found every promise kept.
 
 ## Those figures were not reproduced
 

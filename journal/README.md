@@ -17,6 +17,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [What a journal commit costs](journal-commits.md)
 - [Witnesses in the pool](witness-design.md)
 - [Transactions across groups](transactions.md)
+- [Checking transactions](checking-transactions.md)
 - [One record of a key](one-record-of-a-key.md)
 
 ## Reads and snapshots
@@ -28,6 +29,8 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Writes beside a flood of cold lookups](cold-floods.md)
 - [Which replica answers a cold lookup](declining-cold-lookups.md)
 - [Snapshots that leave writers alone](snapshots.md)
+- [Reads and order beside transactions across groups](cuts.md)
+- [Transactions that a recovery cuts](cut-transactions.md)
 - [A question about a route made flushes half as large again](probes-and-floors.md)
 
 ## The store
@@ -37,6 +40,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Files in memory](file-cache.md)
 - [Four bytes a key](index-size.md)
 - [Storing keys by their differences](key-prefixes.md)
+- [Compressing blocks on their way to the disk](compression.md)
 - [When to merge](merge-policy.md)
 - [What a merge moves](what-a-merge-moves.md)
 - [Flushing and merging once, and shipping the files](shipping-files.md)
@@ -52,6 +56,8 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [The change feed](change-feed.md)
 - [Dump and restore](backup.md)
 - [Continuous backup](continuous-backup.md)
+- [A secondary cluster](secondary-cluster.md)
+- [Readiness, and times in the feed](readiness-and-times.md)
 - [A steady time that outlasts a restart](steady-time.md)
 - [A time to live without a round trip](presumed-lives.md)
 - [Three copies of the feed's log](feed-copies.md)
@@ -100,6 +106,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Fewer, larger ranges](large-ranges.md)
 - [The planner goes by shares, and cuts where a sample divides the load](shares-and-surges.md)
 - [A memory node gets no more than it keeps up with](slow-memory-nodes.md)
+- [A compute node's load follows its round trips](slow-spells.md)
 
 ## Redis clients
 
@@ -116,6 +123,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Guarded users](guarded-users.md)
 - [A port that misses some copies](missed-copies.md)
 - [A Redis connection's window](redis-window.md)
+- [What limits the Redis peak](redis-peak.md)
 
 ## Loops, connections and overload
 
@@ -146,12 +154,18 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [0.2 against 0.1.3 on one machine](0.2-against-0.1.3.md)
 - [The tail on separate machines](the-tail-on-separate-machines.md)
 - [What one machine can carry with 60 nodes](sixty-processes.md)
+- [Three hundred processes, and a plan for a thousand](three-hundred-processes.md)
 - [Six billion keys](six-billion-keys.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Figures of earlier builds](figures-of-earlier-builds.md)
 - [Frames in the client](client-frames.md)
 - [Batches at the owner](batches-at-the-owner.md)
 - [Link-time and profile-guided optimization](build-flags.md)
 - [Bursts of prefetches, and the rest of a memory node's CPU](bursts-of-prefetches.md)
+- [Copies that avoid `rep movsb`](string-instructions.md)
+- [What flushes and sweeps cost in a steady state](flushes-and-sweeps-in-steady-state.md)
+- [What bounds the peak on one machine](peak-on-one-machine.md)
+- [Why a cluster on one machine falls behind](falling-behind.md)
 
 ## Running a cluster
 
@@ -179,6 +193,9 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [A review of tests that were changed](loosened-tests.md)
 - [How long CI takes](ci-time.md)
 - [The layout of the source, and its names](source-layout.md)
+- [A manual for a newcomer](the-manual.md)
 - [Where no fix exists](where-no-fix-exists.md)
 - [An independent check of 0.5.0](independent-check-of-0.5.md)
 - [An independent check of batches, witnesses and the roll call](independent-check-of-batches.md)
+- [An independent check of transactions and the secondary](independent-check-of-transactions.md)
+- [An independent check of the release](independent-check-of-the-release.md)

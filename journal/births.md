@@ -88,7 +88,7 @@ The first write of an idle connection after a fence is old, and a busy owner ref
 | A late write is refused because | |
 | --- | --- |
 | Another key shares its slot | Needless. A slot now tells its latest key apart, so it takes two. |
-| Its range has changed owner twice | [Needless](bugs/a-fence-cuts-a-delrange-short.md), and rare |
+| Its range has changed owner twice | Needless, and since [mended](bugs/a-fence-cuts-a-delrange-short.md#verbs-say-when-the-last-request-came) |
 | A request overtook it that had been sent before it was due, and had waited too | Needless, but that request would have to carry the latest time at which it can have been sent. A birth is the earliest. |
 | Another connection really used the key since | That is the promise. |
 

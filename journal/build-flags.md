@@ -23,3 +23,14 @@ Two clusters of 1 + 3 nodes ran side by side on the same cores of a busy machine
 - In packages alone, it would ship a program that no test has run.
 
 The wrong guess was that the calls are the cost. If removing them all gains 5%, the rest is cache misses, bytes and the kernel.
+
+## Again, on an idle machine
+
+3 + 3 nodes ran at their peak on 32 idle cores of Zen 3, in turn. The second build had `-O3 -flto -mstringop-strategy=libcall` and no frame pointers.
+
+| Build | Thousand writes/s | CPU-s per million |
+| --- | --- | --- |
+| As released | 1,811; 1,763 | 5.37; 5.58 |
+| With those flags | 1,792; 1,690 | 5.55; 5.92 |
+
+So they gain nothing there either. A profile was not tried again.

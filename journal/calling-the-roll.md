@@ -65,5 +65,7 @@ Nothing larger than 60 nodes was run. A unit test shows that a compute node's le
 | A move | Its claim and its release go to every memory node, and its route four times to every compute node. |
 | An alarm | Two compute nodes pass it to every memory node. |
 
+[Later, claims and routes were narrowed](three-hundred-processes.md#announcing-a-move).
+
 Claims go everywhere because a left-over copy that has heard none offers its range, and two of those would depose a live owner. It should first ask for the claims that it lacks.
 Fewer connections need successors that are already linked to a range's replicas, such as its standbys. With different links, each replica would rank another successor first.

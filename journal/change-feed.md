@@ -125,3 +125,7 @@ In a third of the simulator's seeds, a reader rebuilds an interval and compares 
 - Files are removed by their node's wall clock. One wrong clock costs one copy.
 - A purge removes whole files. So it can expire an absent reader that had only records without changes left to read.
 - A recovery expires a cursor at once, although the changes up to the loss may still be there.
+
+## Beside a reader, on one disk
+
+With three memory nodes on one disk at 200,000 writes a second, a followed feed raised the worst write from 18 ms to 95 ms.

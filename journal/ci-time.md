@@ -176,3 +176,13 @@ Three lines among them said that `sanitizer/asan_interface.h` was not found. Aft
 With `libclang-rt-22-dev` installed, those complaints and about 45 others were gone, and one was left.
 
 So lint now uses version 22, with every check that it ran before. Six checks that have joined `bugprone-*` since are off. They object to static counters, fixed seeds in tests, enums without a zero and the like.
+
+## With transactions and compression
+
+CI had grown to about 50 minutes again. Under TSan the process tests took 26,500 to 28,800 s of CPU, against 15,200 before, and the recorded tests had nearly all of the increase.
+
+- **`test_overloads` took 760 s in place of 150.** It fills disks with values of dots, which the files now compress to nothing. It uses random values now.
+- **The other recorded tests took 1.2 to 2 times as long.** Their clients now also write across groups, and a fault lasts until all groups have been written. That cause is inferred.
+- **`test_crashes` once took 18 of its 20 minutes under ASan,** on four cores that its nodes filled. The recorded tests now get six there, as under TSan.
+
+Nothing else was done about the length. By estimate, compiling the tests without optimization would save two minutes.

@@ -102,3 +102,15 @@ client's profile is sleeping and waking.
 Keys are loaded as fast as the store takes them, which leaves flushes and merges owing that the timed run did not cause.
 The generator now waits until the nodes' disk writes fall to a tenth, for no longer than the loading took. It was
 not measured how many runs that saves. It also means that a short run starts without debt, so it proves less than a long one.
+
+## Each operation, by the number of ranges
+
+CPU for each operation, from `build/client_benchmark` on one core of a shared 32-core machine, the best of 15 runs. The
+values have 300 bytes. The times leave out system calls, but include an in-memory connection and a
+stand-in owner, which with the framing take 70 ns.
+
+| ranges in use | `Put` | `Get` | `Scan` of one range, no rows |
+| --- | --- | --- | --- |
+| 1 | 206 ns | 135 ns | |
+| 64 | 224 ns | 146 ns | 508 ns |
+| 4,096 | 271 ns | 190 ns | |

@@ -103,6 +103,6 @@ We take those two for the cause, but 15 further tries on crowded cores all passe
 
 ## Left as it is
 
-- It has not run on NFS, on several machines, or with more than 1.4 GiB.
+- It has not run on NFS, on several machines, or with more than [10.5 GiB](secondary-cluster.md#at-10-gb).
 - A restore shares its jobs out by the size of the files, dead rows included. With keys that die in order, some jobs have little to load.
-- An idle store still gets 28,800 small files a day.
+- An idle store still gets 43,200 small files a day.

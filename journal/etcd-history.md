@@ -84,3 +84,7 @@ The client took any HTTP 4xx for the whole cluster's answer. But etcd's statuses
 member, and a learner answers 503 in 3.4 and 400 in 3.6. Now every refusal sends the call on to the next member, except the two that are
 answers: a lease that is not found, and a revision that is compacted. The cause is read from etcd's words. No etcd 3.6 was at hand, so its
 learner is tested with a mock.
+
+## What the marks cost etcd
+
+Without witnesses, 40 memory nodes together wrote up to 2,000 marks a second while a peer was away or slow. At 120 a second, three members together used most of a core.

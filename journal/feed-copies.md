@@ -45,6 +45,7 @@ A cluster of 0.4.1 was upgraded under writes, once with the compute node first a
 
 - Every pass and every `weir status` lists all files. Planning for 810,000 files on 40 nodes took 0.9 s, in one run of an `-O1` build on a busy machine. The planner decides nothing else meanwhile. The listing itself was not measured at that size.
   Since then a node's files are first merged into runs, and only the files of a run that three nodes lack are looked up one by one. That was not timed, and the listing is as large as before.
+  Now [the nodes merge the runs themselves](three-hundred-processes.md#the-feeds-files), and files are listed only while something is short or a node drains.
   After a pass that finds nothing, the planner rests 50 times as long as it took, from 5 s to a minute.
 - A node forgets its removals when it restarts. It may then be sent the oldest files of its ranges once more.
 - After a replica was far behind, `weir status --wait` also waits for the log that it skipped.

@@ -63,7 +63,17 @@ That was a bug if the survivors are cut off from etcd but answer, as they refuse
 It did stop, but the old value was served all the same (1 of 1 runs), as take-overs need no planner. So we took that out. [The fix](hearing-the-memory-nodes.md) isolates the refused node.
 
 The step that mends the second case has a price, which a reviewer (a model) showed in 1 of 1 runs. Folders that had a recovery beside another etcd bring it to the cluster's own, and all its nodes stop as retired. No data is changed.
-That looks just like a restored etcd. The manual and the refusal give the way back. Giving such folders a new cluster id would prevent it for those who follow the manual, and was not built.
+No node can prevent that by itself. Take two runs in which some folders get a new etcd by `weir init --from`, have a recovery there, and then meet the first etcd and its running nodes.
+In one they are a clone. In the other they are the true cluster, which was cut off from its etcd and gave up the nodes on that side. All bytes are the same, and in the second run the old side must stop. Only the operator knows which it is.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a recovery that would retire a node that etcd hears from | The given-up nodes of the second run would serve old data for good. That trades a stop for wrong answers. |
+| Treat each `weir init --from` as a new branch | The same, once etcd is restored from a backup of before that command. |
+| Give the clone's folders a new cluster id | The command would have to rewrite two superblocks on every machine. |
+| **`weir init --clone` adds an entry to the lineage that no etcd is ever given by a node** | Built. Nodes save it like any recovery, so no format changes. |
+
+The manual's way to read retired folders now uses that command. It also keeps out a clone's folders that had no recovery, whose logs have gone another way. A clone that is made without it is as before, and the manual says so.
 
 ## Tests
 

@@ -27,7 +27,7 @@ The check can fail. It rejected all 19 doctored records. On 0.4.1 it found that 
 | A load was born anew behind a stuck read, or while its port missed an owner. | Read, then 6 of 6 | Fixed in 36cc8ece |
 | A snapshot took the party of the last connection on its lane. So it could pass for an abandoned write's own read, and that write landed after it. | One write in a recorded run, then 5 of 6 | Fixed in e8d41e02 |
 | Two replicas that restarted five minutes ahead, and heard no peer, erased a key although the third ran. | Read, then 1 of 1 | Fixed in ec6b3b76 |
-| **An abandoned write of a bulk load still lands on a later one,** while its owners answer but its client hears nothing. A plain pipeline of 3,000 writes counts as a load. So does the later range of a `DELRANGE` on slow links. | 4 of 4 in each of three stories, and 14 writes in one recorded run of 5dadd96b | **Open.** The manual allows it as [long work](../docs/commands.md#long-work). |
+| **An abandoned write of a bulk load still lands on a later one,** while its owners answer but its client hears nothing. A plain pipeline of 3,000 writes counts as a load. So does the later range of a `DELRANGE` on slow links. | 4 of 4 in each of three stories, and 14 writes in one recorded run of 5dadd96b | **Open.** The manual allows it as [long work](../docs/time-outs.md#long-work). |
 
 A client cannot see the signs of life from which a load's time counts. It must close the connection and then wait for the time-out. With a wait of 200 ms, that held in 16 rounds of 16.
 A fix is left to try: only replies could count as progress. A load would then get `BUSY` beside other clients whenever it waits for 90 ms.

@@ -20,7 +20,7 @@ An attempt to show it with real processes failed: 51 million pipelined `GET`s ga
 
 ## What was run
 
-The recorded test's clients send short pipelines, so their batches are small. [test_medley.py](../tests/test_medley.py) adds clients that fill them: three Redis connections with deep pipelines,
+The recorded test's clients send short pipelines, so their batches are small. test_medley.py adds clients that fill them: three Redis connections with deep pipelines,
 and a C++ program with 2,000 calls in flight. Each is the only writer of its keys, so every answer can be judged at once. The usual recorded clients and their checks run beside them.
 
 Faults overlap at random: kills, freezes, clean stops, cuts, lost packets, held connections, splits and moves, an old or empty disk while another copy lags, a drain, and a crash of everything.
@@ -41,7 +41,7 @@ The upgrade starts on 0.4.1, with a client of each library, and has faults betwe
 Each row is one run, and counts successful calls. The sanitizers reported nothing. The recorded test's `witnesses.py`, `tides.py` and `stuck.py` passed one seed each on 72f36377.
 On 151e866d, the upgrade and two more runs were stopped for lack of time before their answers were judged. The later changes to the product, up to e5c31975, were only read.
 
-[test_any_two_disks.py](../tests/test_any_two_disks.py) puts back or empties two of five disks, amid other faults. In 12 seeds, on two earlier builds, each key was right or refused.
+test_any_two_disks.py puts back or empties two of five disks, amid other faults. In 12 seeds, on two earlier builds, each key was right or refused.
 With four disks and etcd's folder put back, which no promise covers, the test does report the loss.
 
 Three early runs of `test_medley.py` failed by mistakes of the test itself. Its keys lay in a recorded interval, it started memory nodes before etcd, and it took an old node's `ERR` for `ADDBY` as a violation.
@@ -68,12 +68,14 @@ A disk limit in `freeing_test.cc` was halved. The recorded faults of witnesses g
 The simulator's audit of marks [was changed](bugs/the-auditor-overlooks-a-failed-replicas-mark.md) after seven seeds failed. It now accepts the mark of a replica that fails before etcd answers, and is stricter for a healthy one.
 That matches what a mark promises. It was read, not run.
 
-These were loosened. None tests a fault's effect on data.
+These were loosened. None tests a fault's effect on data. Another developer (a model) later ran each in its old form.
 
-| Test | Change |
-| --- | --- |
-| `Planner.NorDoAscendingKeys` | It allows 40 ranges at first and 2 more later, not 8 in all. |
-| `ReplicaBalancer.CopiesDoNotChaseADriftingLoad` | It counts only from the 15th second. |
-| `replica_balancer_test.cc`, the uniform load | It was smoothed after a failure. |
-| `slow_nodes_test.cc` | A slow node takes 45 ms, not 15, and the waits are longer. |
-| `RecentKeys` | It allows 10 false hits, not none. |
+| Test | Change | Outcome |
+| --- | --- | --- |
+| `RecentKeys` | It allowed 10 false hits, not none. | It has none, and is as it was. |
+| `replica_balancer_test.cc`, the uniform load | It was smoothed after a failure. | The old load passes again, and is back. |
+| `slow_nodes_test.cc` | A slow node takes 45 ms, not 15, and the waits are longer. | The bound was [raised on purpose](shares-and-surges.md#slow-nodes), from 8 ms to 20. A new test has 19 ms stay and 22 go. |
+| `Planner.NorDoAscendingKeys` | It allowed 40 ranges at first and 2 more later, not 8 in all. | The planner has got worse: it makes 33, which were not joined in 18 minutes. The test now allows those, and none later. |
+| `ReplicaBalancer.CopiesDoNotChaseADriftingLoad` | It counted only from the 15th second. | Likewise: 82 of 360 copies move in the first 8 s, where the old bound was 9. The test now bounds those too. |
+
+The last two old bounds cannot stand beside the goal that a surge be over within 300 ms. Both loads keep each key busy for a second, and so begin as a surge does. The known issues list the cost.

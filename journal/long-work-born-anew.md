@@ -40,6 +40,7 @@ By that rule alone, any disk that stalls for 90 ms makes up to 16 MiB of a load 
 | **Keep the last 128 replies back, and send one every 30 ms during a stall** | Built. The client really hears a reply, so it has no cause to give up, and the rule needs no exception. |
 
 The reserve is kept only by a load whose input has had to wait, and it is given out when nothing else is left to answer. A load that meets a stall before its first replies has none, and is judged like any late writes.
+Since then [any deep pipeline keeps one](redis-window.md#deep-pipelines-behind-one-slow-owner), and [only replies that arrive count](redis-window.md#only-replies-that-arrive).
 
 ## Long commands
 

@@ -29,17 +29,68 @@ The same fence refused too much. Two memory nodes with 11 of 60 ranges were froz
 
 ## The rule
 
-A contact with exceptions now extends the lease period, and the exceptions run out by themselves, 90 ms after the last contact without any. A node counts as missed after one unanswered question, so the other ranges are covered again 45 ms after the last answer.
+A port that misses any range for 90 ms is fenced for all. Its next lease period has the missed nodes as exceptions, and begins with the next roll call. A node counts as missed after one unanswered question.
 The port takes no two of four members for a quorum. The owner knows the true votes, and its last eight sets. It knows none from before its take-over, so it dates by the silence whatever it took over since.
 
-When the nodes return, a new lease period begins without a break. Each connection then looks for the end of its old input, as after a fence, which holds it up for about 10 ms. Until then its writes still name those nodes.
+When the nodes return, it is fenced again, and all old input was due when the silence had lasted for a lease. After each fence a connection looks for the end of its old input, which holds it up for about 10 ms.
 
 While a range stays closed, each range that changes owners would count as missed for good. So after a change of routes the silence is dated anew, in a new lease period. Doing that every second would hold up all connections for nothing.
 The new date is when the node last heard from etcd. A later one would be unsafe, since the range may have moved to nodes of which the port has not heard.
 
-**One promise is narrower.** A port that missed any range used to protect the held writes to all ranges. If a client is cut off together with just two memory nodes, its held write to another range is no longer protected.
-It could not have used that key on its own side, so it must do so after the partition has healed, and before its TCP resends. No design avoids that while it ignores two stalled nodes, since the two cases look the same.
-So only exceptions that two nodes cause are treated in this way. Three or more fence the port for all ranges, as before.
+## Two promises that exclude each other
+
+Release 0.4.1 protected the held writes to all ranges once a port missed any. We also want two stalled memory nodes to refuse no write to other ranges. **No rule gives both.** Let the range of key K need neither M1 nor M2, while some other range needs them.
+
+| Time | A stall | A partition |
+| --- | --- | --- |
+| 0 | M1 and M2 stand still. | M1, M2 and the client are cut off. The client sends `SET K` on connection 1. |
+| 300 ms | A client reads K on connection 2. | The client's link heals. It has given up, and reads K on connection 2. |
+| 310 ms | A client sends `SET K` on connection 1. | TCP delivers the `SET` of time 0. |
+| 400 ms | M1 and M2 go on. | The links of M1 and M2 heal, or their TCP resends. |
+
+Until 400 ms every node but M1 and M2 gets the same bytes at the same times in both runs. The first promise demands `BUSY`, and the second `OK`. M1 and M2 could tell the runs apart, but waiting for them would make a write wait as long as they stall, and for ever if they are dead.
+
+### The first choice, and why it was undone
+
+At first we kept the second, since two slow machines among forty are common. Exceptions that just two nodes caused ended no lease period, and ran out by themselves for their ranges alone.
+But then one ordinary fault gave a wrong answer: a rack with two memory nodes and a client is cut off, the client writes its key anew when the link heals, and TCP then delivers the first write. Release 0.4.1 refused that write.
+A fault may cost time, and never a right answer. So the special case is gone, and two missed nodes count as three do.
+
+| Way to keep both | Why it fails |
+| --- | --- |
+| The two nodes say afterwards whether they stood still | The write would wait for as long as they do. And a stall may come together with a cut. |
+| Ask others whether they hear the two, or look for a silent compute node | Both runs of the table are the same for all others. |
+| TCP's timestamps, or a probe of the client | A segment that is sent again has a new stamp, and a relay answers probes. |
+| Fence only at the start of the silence | The client may be cut off later, and return with the nodes. |
+
+**The goal that two stalled nodes refuse no write to other ranges is therefore missed.** What is left of it is all that the table allows. They refuse only the first input of each older connection, and only if another connection has used its keys since the fence fell.
+A busy owner cannot tell that for long, so it also refuses most first writes of connections that were idle. The C++ client is not affected.
+
+It takes two nodes of one range that are both silent for over 65 ms. In the simulator, with a stall of 300 ms, a new write to another range and an old one that nobody had overtaken succeeded at each of 15 delays. The share of refusals under load was not measured.
+`TwoSilentNodesFenceThePortForAllRanges` is both runs of the table.
+
+## Copies that are forgotten
+
+A port must know some set that it misses. Memory nodes told it the last sets of their freed copies, but kept only 256 of them, and none over a restart.
+So a range could move wholly while the port was cut off, and its old nodes restart. They then answered for a route whose copies they no longer had. The scenario landed its write in both of its runs.
+
+| Option | Verdict |
+| --- | --- |
+| Read the sets from the removal marks at a start | A wiped disk has none, and a drained node is often wiped. |
+| A node names all sets that etcd has | That is 180 kB from each node to each port at 4,500 ranges, and routes lag. |
+| A port without news from etcd holds no lease once any copy is freed | If etcd died just then, all Redis writes would end. |
+| Count keys that quorums claim to hold, and not sets | It needs no history, but every split would have to reach every port at once. |
+| **A copy that is forgotten may have gone to any nodes** | Built. |
+
+A node gives the list of all memory nodes as the set of whatever it has forgotten. It cannot start without etcd, so it has that list. A set's quorum is now all but one of its members, which for three or four is the same as before.
+So the port needs no new case: that set counts like any freed one, until a quorum of it has answered, or etcd has had 3 s to tell of the move. It counts only if the port was not watching when the node started.
+If two other nodes are silent just then, the port has exceptions for those 3 s, although no range may need them.
+
+At first a node gave that list at its very first start too. A test that kills etcd, two memory nodes and then the owner of a new cluster failed on that: without etcd the doubt never ended, so the range that failed over counted as missed for good.
+A node of which neither etcd nor its folders show an earlier run has forgotten nothing, and now says nothing. After a restart that doubt is real, and stays.
+
+The same reading found a second hole. A port that had no Redis clients dated its first exceptions from its last sign of life, and a new proxy from its start. By then the range could have left the missed nodes for some that the port had never heard of, so its owner saw no silence.
+The model had assumed that away. Exceptions now always date from when the port last reached all ranges, or last knew all nodes.
 
 ## What failed
 
@@ -49,8 +100,8 @@ So only exceptions that two nodes cause are treated in this way. Three or more f
 
 ## Evidence
 
-`model/missed.pml` passes in 21 million states, and fails without each of five parts. The scenarios are in `AbandonedWrites`. Before the change, both holes above landed their writes, and two stalled nodes refused the write to another range at each of 12 delays from 105 ms on.
+`model/missed.pml` passes, and fails without each of six parts. Its port still keeps the lease period when exceptions come and go, so it is fenced less often than the real one. The scenarios are in `AbandonedWrites`. Before the change, both holes above landed their writes, and two stalled nodes refused the write to another range at each of 12 delays from 105 ms on.
 
 ## What is left
 
-A port must know some set that it misses. It knows none if a range has moved wholly to other nodes, the port heard of that neither from etcd nor from any memory node, and the nodes that it left have restarted since. That was found by reading.
+The list of all nodes leaves out those that are declared lost. So a range must not be served by two such nodes that still run, which the manual forbids anyway. Nor does a node give it if its folders and etcd were both wiped. A port of 0.4.1 takes a majority of that list for enough.

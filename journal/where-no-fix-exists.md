@@ -66,6 +66,21 @@ The argument needed three corrections.
 | The write must be applied. | A write that the port had already read could be refused, if its key was used since its birth and a watcher is silent. Then every hot key would get `BUSY` while any memory node is away, and a write that was still unread would land all the same. That is a bad trade, not an impossibility. |
 | It takes three machines. | A stop of one machine's clock for under 60 ms goes unnoticed too, as it looks like a slow answer. A client must then wait that much longer than 100 ms. |
 
+A second reader (a model) checked this against 0.5.0, and moved the row to the fault model. Whatever set of nodes a port must be content with, a pause of just those looks like the death of the rest, and a range is served with two memory nodes.
+So more witnesses or a longer wait only move the bound. The first correction would help only a port that has read that owner's clock before, and never the ranges that the paused node owns. The wall clock is no witness, as it stands still too until NTP steps it.
+
+## Held writes beside two silent memory nodes
+
+No rule both refuses every write that a partition with two memory nodes has held, and refuses none for two that stall. [The entry on missed copies](missed-copies.md#two-promises-that-exclude-each-other) has the two runs. Two other readers (models) have checked it. Weir refuses such writes, so this costs no right answer.
+
+## A transaction of which a recovery loses one share
+
+[Its entry](cut-transactions.md#what-no-fix-can-reach) has the argument. A second reader (a model) has checked it.
+
+## A clone that is not declared
+
+[The entry on histories](histories.md#what-is-left) has the two runs. Nobody else has checked that argument either.
+
 ## A write is delayed before Weir reads it
 
 **Confirmed** for bytes that reach the port's socket late, while the port counts no silence. They equal those of a pipelined write that was just sent. [The earlier review](bugs/an-abandoned-write-lands-late.md#review) has the ways out that fail.

@@ -166,11 +166,171 @@ On the same machines the redesign misses a quarter to a fifth as many writes as 
 **It saves almost no CPU here: 21 µs against 22.** The fall from 28 to 19 across the earlier tables was mostly a change of machines, since the first cluster had older processors. Two lanes take more than 0.4.1's one, and what batches save on one machine
 probably goes into packets and wake-ups at this shape.
 
+## Which waits make the tail
+
+Each of these questions had a cluster of its own, since one machine has neither a tunnel nor a host that stalls it.
+
+1. How long does a machine stay slow, and so could a planner avoid it? What do the third copy, the length of a period and a lane's sleeping each add to the tail?
+2. Does relieving a slow machine within a second gain what a replay of that trace says? With fewer witnesses, are earlier notes or shorter periods worth their packets? Is one lane better than two?
+3. Does the planner come to rest once it stops refining the balance, and which slow machines does it still leave loaded?
+4. Does a weight for each node do better than emptying a few?
+5. The same again, as the fourth run hardly used the weights. And what do the proxies gain from fuller batches?
+
+These runs were timed for 80 to 130 s, after a warm-up of 15. They had a throw-away patch that logged commit times and switched settings every half second, so **none is a figure of the defaults.** No answer was wrong. [Slow spells](slow-spells.md) has what they taught.
+
+| Cluster | Build | Loaded after, s | Write: median; slowest 1%, ms | Missed | Refused | The model: median, ms; missed | CPU: compute; memory, µs | Cores taken from the compute machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5e72831f | 24 | 18; 91 | 4.4% | 0.05% | 13, 14; 9.8%, 6.5% | 8.6; 13.9 | 0.6 / 1.7 / 2.1 |
+| 2 | c76abd81 and the next | 22 | 20; 114 | 5.0% | 0.06% | 17, 14; 17.5%, 5.6% | 7.4; 14.1 | 0.6 / 1.3 / 1.6 |
+| 2 | The same with `--lanes 1` | 22 | 22; 187 | 10.8% | 0.07% | 14, 16; 5.6%, 11.7% | 5.3; 13.0 | 0.9 / 2.3 / 3.4 |
+| 3 | edfdb310 | 28 | 19; 147 | 5.5% | 0.16% | 14, 14; 11.1%, 10.0% | 8.0; 13.5 | 0.6 / 1.8 / 2.6 |
+| 4, older processors | 9b4e83cf | 35 | 38; 772 | 35% | 0.15% | 37, 25; 41%, 30% | 9.6; 15.2 | 1.2 / 3.9 / 4.7 |
+| 5, older processors | A little later | 37 | 55; refused | **54%** | **1.3%** | 31, 25; 36%, 28% | 10.8; 16.0 | 1.7 / 4.2 / 4.3 |
+
+In the last run 0.03% of the writes ended as `UNKNOWN`, and 1.3% were not issued. Three runs through proxies gave no result, on clusters 1 and 5, because two to nine of the load machines had not loaded their keys in time.
+
+A typical write of the first run spent its 18 ms like this. The owner's figures are measured means, and the rest is what remains.
+
+| Waiting for | ms |
+| --- | --- |
+| The generator's tick | 1.5 |
+| The way to the owner and back, and the client's loop | 6 |
+| The owner's next poll | 1.1 |
+| Two copies: 0.8 for the owner's next send, 0.4 for the disk, 1.0 for its next poll, and the way | 6.8 |
+| The third copy, or a note | 1.7 |
+| The owner's next send | 0.9 |
+
+## 5e72831f and b6a687a0 in turn
+
+The questions: on the same machines and with no patch, what do the weights, the shared witnesses and the cheaper flushes gain? What do frozen nodes cost now, and what do proxies carry?
+
+Both were built with Clang, and ran on one cluster of older processors, in the order of the rows. Each was timed for 60 s, and the last two for 30 and 25. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%; worst, ms | Lookup: median; slowest 1%, ms | Missed | Refused | CPU: compute; memory, µs | Moves; take-overs a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The model | 11 | 17; 173; 592 | 17; 174 | 6.0% | | 4.3 in all | |
+| b6a687a0 | 28 | 20.7; 53; 296 | 18.9; 51 | **1.3%** | None | 9.1; 14.3 | 3.0; 1.1 |
+| The model | | 16; 48; 234 | 16; 114 | 0.9% | | | |
+| 5e72831f | 33 | 20.7; 69; 405 | 19.1; 67 | 2.2% | None | 10.5; 16.8 | 6.1; 0.9 |
+| b6a687a0 | 33 | 19.9; 56; 561 | 18.1; 53 | **1.4%** | None | 9.2; 14.0 | 2.7; 0.8 |
+| The model | | 16; 34; 217 | 16; 114 | 0.5% | | | |
+| 5e72831f | 37 | 20.5; 61; 363 | 18.9; 55 | 2.1% | None | 10.5; 17.0 | 2.2; 0.9 |
+| b6a687a0 | 29 | 18.4; 49; 321 | 17.3; 48 | **0.9%** | None | 9.0; 14.3 | 4.3; 2.3 |
+| The model | | 14; 32; 190 | 14; 99 | 0.5% | | | |
+| 5e72831f | 27 | 21.0; 96; 576 | 19.7; 92 | 3.2% | None | 10.5; 16.8 | 5.9; 0.8 |
+| b6a687a0, with a compute and a memory node frozen half-way | 25 | 18.9; 48; 333 | 17.6; 47 | **0.9%** | None | 8.4; 13.9 | 4.4; 1.5 |
+| The model | | 15; 69; 271 | 15; 123 | 1.8% | | | |
+| b6a687a0 through proxies, with deep pipelines | 21 | 74; refused; 869 | 73; refused | **86%**; 1.64M a second were carried | 4.5% | 14.1; 18.0 | 5.5; 0.4 |
+
+**The changes together halve the late writes, and save a seventh of the CPU.** These runs do not say what each gains. Against the mean of the model's runs before and after, the first run and the frozen one are better, and the other two miss twice as many.
+
+In the last run without a fault, the hosts took away 0.15 / 0.7 / 0.9 cores of the compute machines. A lane computed or sent for 0.39 / 0.45 / 0.46 of the time, and waited for a core for 0.02. The tunnel's one thread took 0.61 / 0.65 / 0.66.
+A memory node's threads took about 0.6 of its four cores. So the machines mostly wait, for packets and for each other's periods.
+
+## Why proxies refuse
+
+The questions: which rule refuses a proxy's commands at full size, and what do they wait for? Do more lanes or more connections help? Where does each kind of node spend its CPU?
+
+This was 7c9b3fbf, timed for 24 s on starved hosts. The wire model then missed 17.6%, with a median of 23 ms.
+
+| Run | Loaded after, s | Write: median; worst, ms | Missed | Refused | CPU: compute; memory, µs | Cores taken from the load machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| Proxies | 26 / 30 / 43 | 108; 637 | 98%; 1.37M a second were carried | 11% | 14.9; 19.6 | 1.3 / 2.5 / 4.9 |
+| C++ client | 28 / 28 / 29 | 35; 640 | 28% | None | 9.4; 14.5 | 2.3 / 3.2 / 3.9 |
+| Proxies with four lanes | 30 / 33 / 36 | 133; 1,241 | All; 1.25M | 21% | 18.1; 24.0 | 1.9 / 4.2 / 4.4 |
+
+Nearly all refusals came from three proxies whose [limit had latched](redis-window.md#the-limit-latched-too). More lanes only took more CPU, and more connections were not tried. [Trials of the cure](redis-peak.md#proxies-at-full-size-again) ran on another cluster.
+The profiles are flat. Copying bytes is the largest item of a lane, at about a seventh, and on a memory node no function has over 5%.
+
+## The release
+
+The questions: what does 0.5.0 hold through both interfaces, in three runs each? On the same machines, do the port's changes lower the refusals?
+
+The release's code is that of 5e1ab26f, and "before" is 7c9b3fbf. Both were built with Clang. The rows are in their order. The C++ client was timed for 60 s, and proxies for 30. These hosts were starved throughout. No answer was wrong.
+
+| Run | Loaded after, s | Write: median; slowest 1%; worst, ms | Missed | Refused | Carried, million/s | Cores taken from the compute machines | Take-overs a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The model, on machines that had just started | | 1,207; over 2,000 | 65% | | | | |
+| C++ client | 24 / 25 / 25 | 30; 245; 1,806 | **16%** | 0.23% | 1.79 | 1.6 / 3.8 / 4.1 | 11 |
+| Proxies | 31 / 34 / 46 | 277; refused; **12,920** | All | 3.0% | 1.51 | 1.2 / 3.0 / 4.2 | 14 |
+| Proxies, before | 27 / 39 / 52 | 206; refused; 1,521 | 99% | 4.0% | 1.54 | 1.5 / 2.5 / 4.0 | 14 |
+| The model | | 18; 244; 600 | 12% | | | | |
+| C++ client | 29 / 29 / 29 | 29; 120; 650 | **12%** | 0.09% | 1.80 | 1.2 / 3.1 / 3.8 | 6 |
+| Proxies | 35 / 49 / 52 | 432; refused; 1,923 | All | 14% | 1.50 | 0.9 / 3.7 / 4.6 | 17 |
+| Proxies, before | 34 / 37 / 56 | 141; refused; 1,264 | All | 14% | 1.45 | 1.4 / 2.6 / 4.6 | 6 |
+| The model | | 19; over 2,000 | 21% | | | | |
+| C++ client | 29 / 29 / 32 | 35; 772; 2,275 | **28%** | 0.07% | 1.79 | 1.7 / 3.9 / 4.5 | 15 |
+| Proxies | 43 / 54 / 56 | 587; refused; **19,827** | All | 7.4% | 1.42 | 1.6 / 4.0 / 4.3 | 23 |
+| Proxies, before | 37 / 48 / 49 | 323; refused; 2,027 | All | 9.7% | 1.29 | 1.4 / 4.0 / 4.2 | 17 |
+| The model | | 20; over 2,000 | 21% | | | | |
+| C++ client for 30 s, with a compute and a memory node frozen half-way | 23 / 25 / 27 | 32; 923; 1,513 | 26% | 0.21% | 1.76 | 1.2 / 2.4 / 3.4 | 10 |
+| The model | | 24; over 2,000 | 31% | | | | |
+
+In the second run through the C++ client, a lane computed or sent for 0.39 / 0.53 / 0.56 of the time, and waited for a core for 0.04. A memory node's threads took 0.65 of its four cores, and the tunnel 1.5 of a compute machine's eight.
+A write waited 1.1 ms to be read and 1.5 to 1.8 to be sent at each crossing of the owner, and 18 for a replica. So the machines mostly waited, and the last ones were those whose host took half of their cores. The C++ client's refusals were nearly all for a range's backlog.
+
+**On such hosts the port's changes are no gain.** Proxies carry as much as before and refuse a little less, but **their median is 1.3 to 3 times as long, and in two runs of three some connections fell 13 and 20 s behind.** Three changes may have a share:
+
+- Limits are now lifted when they cost rate, so queues stand at the owners. Owners refused 8 to 17 times as many writes for lack of CPU.
+- [Two silent memory nodes fence a port again](missed-copies.md), which is the safe rule. In the second run the proxies were fenced 16 times a second, against 3, and owners turned down 194,000 overtaken writes a second, against 9,000.
+- Deep pipelines keep replies back, so fewer of their writes are given up.
+
+The wait of 13 s was inside one proxy's windows, for about 4% of its writes, and that proxy refused nothing for overload. It had repeated 4,600 lookups, ten times as many as the others. My guess is a hot key's `GET`s, which are sent again one after another once a fail-over has made their answers incomparable.
+A window holds many seconds of such a chain before it is full, and only a full window counts as overload.
+
+### The port's changes, one at a time
+
+The questions: which of them lengthens the proxies' waits, and does the release do as well as the earlier builds on hosts that are not starved?
+
+The second stays open, as the next cluster's hosts were starved too: they took about one core of the median compute machine. The model missed 21%, 7% and 17%, before, between and after the two rounds. In each round the C++ client ran first, for 40 s.
+It missed 10% and 13%, with medians of 26 and 30 ms, and 0.25% and 0.05% were refused. Proxies ran for 24 s, in one order and then in the reverse. No answer was wrong.
+
+| Proxies | Carried, million/s | Refused, % | Not sent, % | Median write, ms | Worst, s | Overtaken at owners, thousand/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1.37, 1.64 | 10.4, 3.9 | 11.7, 4.0 | 155, 220 | 1.1, 1.1 | 5, 13 |
+| **The release** | 1.72, 1.73 | 2.8, 2.1 | 0.4, 1.1 | 315, 206 | 1.9, 2.1 | 25, 18 |
+| It never lifts limits | 1.58, 1.69 | 6.3, 2.1 | 5.5, 3.7 | 157, 98 | 1.1, 1.1 | 3, 2 |
+| It keeps no replies back for deep pipelines | 1.73, 1.65 | 2.9, 4.4 | 0.1, 1.8 | 319, 277 | 3.2, 6.0 | 29, 39 |
+
+**Lifting the limits is a trade: 2% to 9% more writes are carried, and they wait twice as long.** It also brings the waits of several seconds. The kept replies are not the cause, and save some refusals. The restored fence is in all three new builds, and the third row shows that it need not cost much.
+Nearly all writes were late with every build. The release lifts limits, since without that single proxies have fallen to almost nothing. That choice was made before these runs, and they do not clearly support it. A limit that follows the best rate, in place of none at all, is the next thing to try.
+
+## One machine, at the release
+
+This was 5e1ab26f, built with GCC, on 32 cores that ran nothing else, after 90 GB of its memory had been touched once. [The manual](../docs/performance.md#one-machine) has the commands and the figures.
+`benchmarks/headline.py` ran it in turn with 0.4.1, and the host kept the cores waiting for 6, 13 and 2 s in those three rounds.
+
+| | 0.4.1 | The release | The aim |
+| --- | --- | --- | --- |
+| C++ client: peak, thousand writes/s | 1,105, 955, 1,256 | 1,704, 1,420, 1,772 | 2,400 |
+| Its CPU-s a million | 8.5, 9.8, 7.8 | 5.6, 6.6, 5.5 | 4 |
+| At 700,000: median write, ms; missed | 5.0, 31, 5.1; 41% in the second | 5.0, 5.8, 4.6; none | |
+| Redis protocol: peak | 285, 273, 360 | 644, 653, 868 | 1,200 |
+| Its CPU-s a million | 28, 31, 22 | 16, 15, 12 | 1.3 times the C++ client's |
+| At 200,000: median write, ms; missed | 11, 10, 7.1; 2% and 4% in the first two | 9.8, 9.8, 7.7; none | |
+
+The Redis peak was 859,000 to 874,000 for 1cc6ed38 on another day. The two low runs here had a busier host, on which 0.4.1 was as much slower, so no loss is shown. The two builds were not run in turn.
+
+Two other shapes ran once each, in turn with 0.4.1. Expiring keys were not timed, since that shape has no closed loop.
+
+| Peak: thousand writes/s; CPU-s a million | 0.4.1 | The release |
+| --- | --- | --- |
+| `scan-heavy`, C++ client | 248; 31 | 320; 26 |
+| `scan-heavy`, Redis protocol | 96; 77 | 126; 62 |
+| `mixed-sizes`, C++ client | 5.8; 1,090 | **4.7; 2,065** |
+| `mixed-sizes`, Redis protocol | 4.8; 1,728 | 5.3; 1,695 |
+
+Large values through the C++ client may have become slower. That is not traced, and the host kept the cores waiting for 31 s in that round. At a steady 2,800 a second they took 9% more CPU than in 0.4.1.
+
+**1.8 million writes/s were held for a minute in two runs of three,** after a warm-up of 10 s. In the third the host kept the cores waiting for 128 s, and the cluster [fell behind](falling-behind.md).
+An earlier benchmark had been stopped by its time limit just before each of those runs, and may have left an idle cluster.
+
 ## What stands in the way
 
 | Gap | The measurement that shows it |
 | --- | --- |
-| The median is 1.5 times the model's. | A request waits 0.8 ms to be read and about 2 ms to be sent at each crossing of the owner. A write also waits for the third copy, where the model takes two. |
-| A starved compute machine makes its ranges' writes late, and the planner relieves few such machines. | On slow hosts eight owners had 17% to 54% of their writes late, and refused some for their `backlog`. |
-| CPU is five times the limit. | A memory node has about 7,000 wake-ups a second. A store that holds only ten seconds of its writes also flushes every replica about once a second. |
-| Proxies carry the load, but not in time. | Deep pipelines had a median of 55 ms. A batch of 12 commands took 37 to 66 ms, so no pool has carried the load. A proxy's frames held under four items. |
+| On these machines nothing holds 50 ms. | The model missed between 0.2% and 65% in every run, and its worst write never took under 120 ms. One quiet machine holds the whole rate. |
+| The median is 1.3 to 1.7 times the model's. | The third copy costs 2.7 ms and a fifth to a third of the late writes. Each crossing of the owner costs 2 ms. Shorter periods give it back in packets. |
+| A machine that turns slow makes writes late for a second or two. Where many are starved, Weir refuses writes, and can miss more than the model. | The release refused 0.05% to 0.25% in all six runs on such hosts, for a range's backlog. |
+| CPU is five times the limit. | A memory node has over 6,000 wake-ups a second, and about half of its time is the kernel's. Only copying has over 4% of a lane. |
+| Proxies do not carry the load in time. | A deep pipeline waits for the slowest of twenty owners, and for every move. Its median was 62 to 74 ms on fair hosts, and 200 to 600 on starved ones. |

@@ -92,7 +92,7 @@ Nor do they wait while over a quarter of the last eight or so commits have done 
 | --- | --- |
 | No wait for 250 ms after any commit without it, as in 0.4 | On a jittery network that would never end, and each record would cost two more calls. |
 | No wait while it lacks something that has committed | A member that answers every 6 ms catches up each time, and is waited for anew. |
-| A wait of 10 ms before marks, which took a healthy cluster's from 172 a second to 9 | With the row above, the simulator's slow writes beside such a member took 12 ms instead of 4. Only clusters of three still ask etcd, and it can bear those. |
+| A wait of 10 ms before marks, which took a healthy cluster's from 172 a second to 9 | With the row above, the simulator's slow writes beside such a member took 12 ms instead of 4. Only clusters of three still ask etcd. At their peak that took most of a core, so they now [wait four round trips](falling-behind.md#what-was-changed). |
 
 The wait was first 3 ms. On 20 + 40 machines, where a verb's round trip took 11 ms, that sent 45,000 notes a second: two for each of half of all records. A note that takes a round trip cannot beat a copy that is less late than that.
 Behind a rough modelled network with round trips of 7 ms, waits of 3, 6 and 10 ms gave 2,200 to 2,900, 1,200 and 400 notes a second. The tail did not tell them apart: 1.2 to 4.2%, 2.4 to 2.5% and 0.7% of writes were late, and 1.1 to 2.9% with plain two-of-three.

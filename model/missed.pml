@@ -12,6 +12,7 @@
  *   SINCE_DUE      it looks back only to when the lease ran out, and not to when the silence began
  *   TRUST_TAKEOVER a new owner takes its set for as old as need be
  *   BLIND_RENEWAL  exceptions date from each new period, although new nodes may be unknown
+ *   SIGNS_DATE     exceptions date from the last sign of life, although that showed no range's place
  *   NO_KNOCK       signs of life from before the first roll call count for a connection
  * This one must fail too, which shows that the rule is not met by fencing everything:
  *   SHOW_OTHERS    a write to a range in reach is born when it is read, although the port missed others
@@ -36,21 +37,25 @@ byte far_until, novel_until, known_since, joined_at = NEVER;
 
 /* The port. Its exceptions date from `missed_at`, and name the new nodes once it has heard of them. */
 bool calls, names_novel;
-byte contact_at = 1, missed_at = NEVER, informed_at;
+byte contact_at = 1, whole_at = 1, missed_at = NEVER, informed_at;
 
 /* What holds for the lease period in which the connection was last known to be current. */
 bool is_behind, own_names_novel;
 byte own_missed_at = NEVER, own_ended_at = NEVER;
 
 #define HELD (w == on_way && now <= sent_at + GRACE)
+#ifdef SIGNS_DATE
+#define whole_at contact_at
+#endif
 #define OUT_OF_REACH (cut && place != near)
 
 inline begin() {
   is_behind = w != closed;
 #ifdef BLIND_RENEWAL
   missed_at = (cut && calls -> now : NEVER);
+  whole_at = now;
 #else
-  missed_at = (cut && calls -> MAX(MIN(missed_at, contact_at), informed_at) : NEVER);
+  missed_at = (cut && calls -> MAX(MIN(missed_at, MIN(contact_at, whole_at)), informed_at) : NEVER);
 #endif
   names_novel = false
 }
@@ -69,8 +74,8 @@ active proctype world() {
   :: d_step { cut && !HELD -> cut = false }
   :: d_step { place != far -> move_to(far) }
   :: d_step { place != near && !HELD -> move_to(near) }
-  /* It gets there from a set that the port knows that it misses. */
-  :: d_step { place == far && missed_at != NEVER && cut && joined_at == NEVER ->
+  /* It gets there from a set that the port knows that it misses, or will at its first roll call. */
+  :: d_step { place == far && (missed_at != NEVER || !calls) && cut && joined_at == NEVER ->
        joined_at = now; move_to(novel) }
   :: d_step { known_since < now -> far_until = 0; novel_until = 0;
 #ifndef TRUST_TAKEOVER
@@ -102,12 +107,13 @@ active proctype world() {
        :: now <= contact_at + GRACE && missed_at != NEVER && now > missed_at + GRACE &&
           (!cut || informed_at > missed_at) -> begin()
        :: else ->
-          missed_at = (cut && calls -> MIN(missed_at, contact_at) : NEVER);
+          missed_at = (cut && calls -> MIN(missed_at, MIN(contact_at, MAX(whole_at, informed_at))) : NEVER);
           if :: !is_behind -> own_missed_at = missed_at :: else fi
        fi;
        names_novel = missed_at != NEVER && (names_novel || (joined_at != NEVER && informed_at > joined_at));
        own_missed_at = MIN(own_missed_at, missed_at);
        own_names_novel = own_names_novel || names_novel;
+       if :: calls && !cut -> whole_at = now :: else fi;
        contact_at = now }
 
   /* The port reads W, and the owner dates it. */

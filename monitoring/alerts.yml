@@ -169,3 +169,11 @@ groups:
         annotations:
           summary: "A disaster now would lose {{ $value }} s of the keys that {{ $labels.instance }} backs up."
           action: Read its log. If it only lacks speed, share the backup among more processes.
+
+      - alert: WeirSecondaryBehind
+        expr: weir_secondary_lag_seconds > 15
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The secondary cluster of {{ $labels.instance }} is {{ $value }} s behind its primary."
+          action: See that the backup runs, and read the log of each weir restore --follow.

@@ -298,3 +298,16 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
+
+  - name: WeirSecondaryBehind
+    interval: 15s
+    input_series:
+      - series: weir_secondary_lag_seconds{instance="bad"}
+        values: 3+15x9
+      - series: weir_secondary_lag_seconds{instance="ok"}
+        values: 3x6 20 2 4
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}

@@ -61,7 +61,8 @@ unpack_test_programs() {
 
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    python3-pytest-xdist jq openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd \
+    python3-pytest-xdist python3-yaml jq openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd \
+    golang-go golang-github-gomodule-redigo-dev \
     liblua5.3-0 libopentracing-c-wrapper0  # These two are for HAProxy.
   # Debian's npm would replace a Node.js from elsewhere, which brings its own.
   command -v npm >/dev/null || install_packages npm

@@ -9,22 +9,22 @@ import pytest
 import cores
 import time_limit
 from cluster import LONG_LEASE, Cluster
-from sanitizers import UNDER_TSAN
+from sanitizers import SANITIZED, UNDER_TSAN
 
 pytest_plugins = ["reporting"]
 
 # Of the recorded tests, which are all long.
 LONGEST = {"test_crashes", "test_partitions"}
-# The files whose tests need more than two cores: so many usually, and so many under TSan.
+# The files whose tests need more than two cores: so many usually, under ASan, and under TSan.
 CORES = {
-    "test_promises": (4, 6),
-    "test_admission": (2, 4),
-    "test_bench": (2, 4),
-    "test_limits": (2, 4),
-    "test_memory_budget": (2, 4),
-    "test_open_waits": (8, 8),
-    "test_scale": (4, 6),
-    "test_security": (2, 6),
+    "test_promises": (4, 6, 6),
+    "test_admission": (2, 2, 4),
+    "test_bench": (2, 2, 4),
+    "test_limits": (2, 2, 4),
+    "test_memory_budget": (2, 2, 4),
+    "test_open_waits": (8, 8, 8),
+    "test_scale": (4, 4, 6),
+    "test_security": (2, 2, 6),
 }
 
 
@@ -35,7 +35,7 @@ def own_cores(request):
         yield
         return
     time_limit.stop()
-    with cores.reserved(CORES.get(request.path.stem, (2, 2))[UNDER_TSAN]):
+    with cores.reserved(CORES.get(request.path.stem, (2, 2, 2))[SANITIZED + UNDER_TSAN]):
         time_limit.start()
         yield
 

@@ -2,7 +2,8 @@
 // checks each answer, until its input ends.
 //
 // A write appends a token that is never sent again, so a key's value is the list of the writes that
-// have landed. Each append reports the value before it.
+// have landed. Each append reports the value before it. Some keys have a twin in another range,
+// which the same transactions write. So the two must behave as one key.
 
 #include <poll.h>
 #include <weir/client.h>
@@ -25,6 +26,7 @@ constexpr size_t kFlightMax = 2000;
 
 struct Key {
   std::string name;
+  std::string twin;  // Empty if it has none.
   std::vector<Code> ends = std::vector<Code>(kWritesPerKey, Code::kUnknown);
   size_t write_count = 0;
   std::string longest;  // Of the values that were seen.
@@ -39,6 +41,12 @@ struct Key {
 
 std::string TokenOf(const Key& key, size_t write) {
   return "<" + key.name + "#" + std::to_string(write) + ">";
+}
+
+// So the release before refuses a transaction across groups, and so does an unfinished upgrade.
+bool IsTooEarly(weir::Status status) {
+  return status.message.starts_with("the keys must be equal") ||
+         status.message.find("weir upgrade finish") != std::string_view::npos;
 }
 
 // Every value of a key is the start of its last one: its tokens in order, and none that was
@@ -83,7 +91,8 @@ class Run {
     }
     client_.Drain();
     std::cout << "KEPT " << counts_[Code::kOk] << " ok, " << counts_[Code::kBusy] << " busy, "
-              << counts_[Code::kUnknown] << " unknown" << std::endl;
+              << counts_[Code::kUnknown] << " unknown, " << across_count_ << " across groups"
+              << std::endl;
   }
 
  private:
@@ -91,9 +100,17 @@ class Run {
   Key& AddKey() {
     const size_t number = keys_.size();
     Key& key = keys_[number];
-    key.name = prefix_ + static_cast<char>('a' + number / 3 % 8) + "{" + std::to_string(id_) + "." +
-               std::to_string(number / 3) + "}" + std::to_string(number % 3);
+    const auto name_in = [&](size_t area) {
+      return prefix_ + static_cast<char>('a' + area % 8) + "{" + std::to_string(id_) + "." +
+             std::to_string(number / 3) + "}" + std::to_string(number % 3);
+    };
+    key.name = name_in(number / 3);
+    if (number % 5 == 0) key.twin = name_in(number / 3 + 1 + number % 7);
     return key;
+  }
+
+  std::string_view EitherName(const Key& key) {
+    return !key.twin.empty() && chance_() % 2 == 0 ? key.twin : key.name;
   }
 
   void Count(const Key& key, weir::Status status) {
@@ -105,15 +122,21 @@ class Run {
   void Write(Key& key) {
     const size_t write = key.write_count++;
     const std::string token = TokenOf(key, write);
-    const weir::Operation step{.kind = weir::Operation::Kind::kAppend,
-                               .key = key.name,
-                               .value = token,
-                               .report = weir::Operation::Report::kValue};
+    std::vector<weir::Operation> steps(key.twin.empty() ? 1 : 2,
+                                       {.kind = weir::Operation::Kind::kAppend,
+                                        .key = key.name,
+                                        .value = token,
+                                        .report = weir::Operation::Report::kValue});
+    if (!key.twin.empty()) steps[chance_() % 2].key = key.twin;
     ++flight_;
-    client_.Transact({&step, 1}, [this, &key, write, token, size_min = key.size_min](
-                                     weir::Status status, auto outcomes) {
+    client_.Transact(steps, [this, &key, write, token, size_min = key.size_min](weir::Status status,
+                                                                                auto outcomes) {
+      if (!key.twin.empty() && IsTooEarly(status)) status.code = Code::kBusy;
       Count(key, status);
       key.ends[write] = status.code;
+      across_count_ += outcomes.size() / 2;
+      if (status.ok() && outcomes.back().old_value != outcomes[0].old_value)
+        Fail(key, "its twin differs", outcomes.back().old_value);
       status.ok() ? Observe(key, std::string(outcomes[0].old_value) + token, size_min + 1)
                   : Observe(key, key.longest, 0);
     });
@@ -121,8 +144,8 @@ class Run {
 
   void Read(Key& key, bool insists = false) {
     ++flight_;
-    client_.Get(key.name, [this, &key, insists, size_min = key.size_min](weir::Status status,
-                                                                         weir::Value value) {
+    client_.Get(EitherName(key), [this, &key, insists, size_min = key.size_min](weir::Status status,
+                                                                                weir::Value value) {
       Count(key, status);
       if (status.ok()) return Observe(key, value.value_or(""), size_min);
       if (insists) Read(key, insists);
@@ -136,6 +159,7 @@ class Run {
   std::map<size_t, Key> keys_;
   std::vector<Key*> open_;
   size_t flight_ = 0;
+  size_t across_count_ = 0;
   std::map<Code, size_t> counts_;
 };
 

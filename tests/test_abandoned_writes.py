@@ -176,3 +176,45 @@ def test_a_delrange_of_more_ranges_than_fit_a_lease_ends_beside_a_reader(new_clu
         with in_background([read], stop):
             wait_until(delete)
     assert reader.get(keys[-1]) is None
+
+
+def lose_the_replies(folder, held_by):
+    """The write waits behind its key's commands, or for its owner, while earlier replies leave."""
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=3)
+        cluster.run("split", "t")
+        cluster.run("move", "a", "compute-0")
+        cluster.run("move", "trip", "compute-1")
+        other = cluster.patient(1)
+        with connect(cluster, "compute-0") as client:
+            write(client, b"trip", b"requested")
+            for _ in range(20):  # Until it has seen small values, it sends few lookups at once.
+                write(client, b"a", b"1")
+                ask(client, b"GET", b"absent")
+            network.hold_ports([client.getsockname()[1]], ["deaf"])
+            late = (b"SET", b"trip", b"started")
+            if held_by == "commands":
+                commands = [(b"APPEND", b"trip", b"x"), (b"GET", b"trip")] * 500 + [late]
+            else:
+                network.cut([cluster.node("compute-0")], [cluster.node("compute-1")])
+                reads = [(b"GET", b"a%d" % number) for number in range(230)]
+                commands = [*reads[:30], late, *reads[30:]]
+            client.sendall(b"".join(map(encode, [*commands, (b"PING",)])))
+            time.sleep(FENCE_S)
+            other.set("trip", "completed")
+            if held_by == "commands":
+                wait_until(lambda: cluster.metrics("compute-0")["weir_resp_refused_total"] > 0
+                           or other.get("trip") != b"completed")
+            network.heal()
+            replies = b""
+            while not replies.endswith(b"+PONG\r\n"):
+                received = client.recv(1 << 20)
+                assert received
+                replies += received
+        assert other.get("trip") == b"completed"
+
+
+@pytest.mark.parametrize("held_by", ["commands", "owner"])
+def test_a_long_pipeline_whose_replies_are_lost(tmp_path, held_by):
+    in_own_process(lose_the_replies, tmp_path, held_by)

@@ -51,7 +51,7 @@ def check_shows_as_full(cluster, client, cause):
     keys = []
 
     def full():
-        while send(client, "SET", b"more%d" % len(keys), bytes(100_000)):
+        while send(client, "SET", b"more%d" % len(keys), os.urandom(100_000)):
             keys.append(b"more%d" % len(keys))
             assert len(keys) < 1000, "nothing holds the writes back"
         status = cluster.status()
@@ -139,7 +139,7 @@ def test_writes_in_flight_during_moves_to_filling_disks_are_never_left_unknown(n
         client, outcomes = new_cluster.redis(name % 2), {}
         while list(outcomes.values()).count(None) < 20:
             key = b"%d/%d" % (name, len(outcomes))
-            outcomes[key] = send(client, "SET", key, bytes(20_000))
+            outcomes[key] = send(client, "SET", key, os.urandom(20_000))
         return {key for key, outcome in outcomes.items() if outcome}
 
     with ThreadPoolExecutor(6) as threads:

@@ -66,6 +66,20 @@ def test_every_answer_is_right(shared_cluster, shape, interface):
     assert ledger_keys(shared_cluster) == []
 
 
+@pytest.mark.parametrize("interface", ["client", "resp"])
+@pytest.mark.parametrize("shape", ["transfers", "transfers-to-one", "transfers-from-one"])
+def test_the_books_balance(shared_cluster, shape, interface):
+    shared_cluster.run("split", "books/{8")
+    done = shared_cluster.run("bench", "--json", "--clean-up", "--keys=200", "--rate=1000",
+                              "--duration=1s", "--lookups=0.1", "--scans=0.01", "--shape", shape,
+                              "--interface", interface)
+    result = json.loads(done.stdout.splitlines()[-1])
+    assert (result["wrong"], result["keys_read_back"]) == (0, 200)
+    for kind in ["writes", "lookups", "scans"]:
+        assert result[kind]["count"] > 0, result["first_failure"]
+    assert shared_cluster.patient().execute_command("RANGE", "books/", "books0") == []
+
+
 def test_many_unpipelined_connections(shared_cluster):
     address = shared_cluster.node("compute-1")["resp"]
     bench(shared_cluster, "--shape", "connections", "--connections", 500, "--resp", address)

@@ -78,6 +78,8 @@ SUCCESSES = [
     ("SETNX @s one", ":1"), ("SETNX @s two", ":0"), ("GETSET @s two", "one"),
     ("SET @s three IFNE two", "$-1"), ("SET @s three IFNE one", "+OK"),
     ("DELIFEQ @s two", ":0"), ("DELIFEQ @s three", ":1"), ("DELIFEQ @s ''", ":0"),
+    ("SET @x 1", "+OK"), ("DELEX @x IFEQ 2", ":0"), ("delex @x ifeq 1", ":1"), ("DELEX @x", ":0"),
+    ("SET @x 1", "+OK"), ("DELEX @x", ":1"),
     ("SET @s four IFNE four GET", "$-1"), ("GETDEL @s", "four"), ("GETDEL @s", "$-1"),
     ("GETSET @s ''", "$-1"), ("MSETNX @a 1 @s 2", ":0"), ("EXISTS @a", ":0"),
     ("MSETNX @a 1 @b 2 @a 3", ":1"), ("MGET @a @b @s", ["3", "2", ""]),
@@ -89,6 +91,7 @@ SUCCESSES = [
     ("SET @r xyz", "+OK"), ("GETRANGE @r 1 1", "y"), ("APPEND @e ''", ":0"), ("EXISTS @e", ":1"),
 ]
 FAILURES = [
+    ("DELEX @n IFNE 1", "-ERR syntax error: the only option of DELEX is IFEQ value"),
     ("INCR @text", NOT_AN_INTEGER), ("INCR @padded", NOT_AN_INTEGER),
     ("INCR @empty", NOT_AN_INTEGER), ("INCRBY @n 1.5", NOT_AN_INTEGER),
     ("INCRBY @n +1", NOT_AN_INTEGER), ("INCRBY @n 9223372036854775808", NOT_AN_INTEGER),
@@ -183,7 +186,7 @@ def test_exec_applies_nothing_unless_all_its_conditions_hold(play):
             assert mine.transact(conditions=conditions) == NULL
         for conditions in ["NX", "IFEQ @k", "EX @k", "XX @k @k"]:
             assert mine.transact("INCR @n", conditions=conditions).startswith(DISCARDED)
-        assert mine.transact("INCR @n", conditions="NX elsewhere").startswith("-CROSSSLOT")
+        assert mine.transact("INCR @n", conditions="XX elsewhere") == NULL
         every = "xx @k NX @n IFEQ @k v IFNE @k w IFNE @no v"
         assert mine.transact(conditions=every) == []
         assert mine.transact("GET @k", "PING", conditions=every) == ["v", "+PONG"]
@@ -217,8 +220,7 @@ def test_a_pipelined_watch_takes_its_place_among_the_commands(play):
         for count, end in enumerate([["UNWATCH"], ["MULTI", "DISCARD"], ["RESET"],
                                      ["MULTI", "NONSENSE", "EXEC"]], 2):
             assert mine("WATCH @k", "SET @k 4", *end, *guarded)[-1] == [f":{count}"]
-        assert mine("WATCH elsewhere", *guarded)[-1].startswith("-CROSSSLOT")
-        replies = mine("WATCH @k elsewhere", *guarded)
+        replies = mine(f"WATCH {' '.join(map(str, range(257)))}", *guarded)
         assert replies[0].startswith("-CROSSSLOT") and replies[-1].startswith("-EXECABORT")
         _, refusal, end = mine("MULTI", "WATCH @k", "EXEC")
         assert refusal == "-ERR WATCH inside MULTI is not allowed" and end.startswith("-EXECABORT")

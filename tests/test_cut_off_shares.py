@@ -25,7 +25,7 @@ def cut_one_share_off(folder):
             network.cut([SHARE], cluster.nodes())
             count = point_count(low.folder)
             wait_until(lambda: cluster.patient().set("z", "v")
-                       and point_count(low.folder) >= count + 15, timeout=300, pause=0.3)
+                       and point_count(low.folder) >= count + 23, timeout=300, pause=0.3)
             network.heal()
             high.next_point()
             assert not high.said("EXPIRED")

@@ -49,8 +49,9 @@ def holding(cluster, name, text):
             for path, data in contents.items() if text in data]
 
 
-def value_of(number):
-    return b"<value %05d>" % number + bytes(1000)
+def value_of(number, size=1000):
+    """It does not compress, so it can be found in a file."""
+    return b"<value %05d>" % number + random.Random(number).randbytes(size)
 
 
 def damage(cluster, name, number, harm):
@@ -154,6 +155,21 @@ def test_copies_are_repaired_though_their_damaged_blocks_span_the_same_keys(new_
     cluster.up()
     wait_until(lambda: all(cluster.metrics(name)[REPAIRS] for name in NODES))
     check_alone(cluster, model, NODES)
+
+
+def test_compressed_files_take_little_room_and_are_repaired(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, compute_lanes=1, memory_args="--poison --scrub-period=1s")
+    model = {b"row/%05d" % number: value_of(number, 100) * 10 for number in range(4000)}
+    pipelined(cluster.redis(), [("SET", *row) for row in model.items()])
+    wait_until(lambda: all(
+        cluster.metrics(name)["weir_store_compression_saved_bytes_total"] > 3e6 for name in NODES))
+    settle(cluster)
+    paths = sorted(files(cluster, "memory-1", "files/sorted-*"), key=os.path.getsize)
+    assert sum(map(os.path.getsize, paths)) < sum(map(len, model.values())) / 3
+    flip(paths[-1], 0.3)
+    wait_until(lambda: cluster.metrics("memory-1")[REPAIRS] == 1 and not paths[-1].exists())
+    check_alone(cluster, model, ["memory-1"])
 
 
 def test_a_copy_is_repaired_under_an_open_snapshot_and_then_serves_it(new_cluster):

@@ -1,5 +1,6 @@
 """Each example prints what its README says, as a guarded user."""
 
+import os
 import re
 import subprocess
 import sys
@@ -43,6 +44,14 @@ def test_in_cpp(cluster, name, tmp_path):
 def test_in_node(cluster):
     words = ["node", EXAMPLES / "node/payments.cjs", cluster.node("compute-0")["resp"]]
     assert run(cluster, *words) == PRINTED["payments"]
+
+
+def test_in_go(cluster, tmp_path):
+    variables = {"GO111MODULE": "off", "GOPATH": "/usr/share/gocode", "GOCACHE": tmp_path / "cache"}
+    subprocess.run(["go", "build", "-o", tmp_path / "payments", EXAMPLES / "go/payments.go"],
+                   env={**os.environ, **variables}, check=True)
+    address = cluster.node("compute-0")["resp"]
+    assert run(cluster, tmp_path / "payments", address) == PRINTED["payments"]
 
 
 def test_the_cpp_client_is_guarded_too(cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -62,6 +63,19 @@ def test_every_kind_of_change_comes_in_order_on_any_node(shared_cluster):
     assert (kind, start, end) == (b"expire", b"k", b"l") and time >= deadline
 
 
+def test_a_change_has_the_time_of_its_write(shared_cluster):
+    client, spans = shared_cluster.patient(), []
+    cursor = open_feed(client, "timed/", "timed0")
+    for words in (["MSET", "timed/{a}1", 1, "timed/{a}2", 2], ["INCR", "timed/b"],
+                  ["DELRANGE", "timed/b", "timed/c"]):
+        began = int(time.time() * 1000)
+        client.execute_command(*words)
+        spans.append(range(began, int(time.time() * 1000) + 1))
+    changes = client.execute_command("FEED", "READ", cursor, "WITHTIMES", "LIMIT", 9)[1]
+    assert len(changes) == 4 and changes[0][5] == changes[1][5]
+    assert all(change[5] in span for change, span in zip(changes[1:], spans))
+
+
 def test_a_blocked_read_ends_with_a_change_or_its_time(new_cluster):
     cluster = new_cluster
     cluster.up(compute=1, compute_lanes=1)
@@ -90,7 +104,7 @@ def test_bad_requests_are_refused(shared_cluster):
     for words, complaint in [
             (["READ", ""], "not a feed's cursor"), (["READ", snapshot], "not a feed's cursor"),
             (["READ", cursor[:-4]], "not a feed's cursor"), (["READ", mistyped], "not a feed's"),
-            (["READ", b"f3" + cursor[2:]], "newer release"),
+            (["READ", b"f4" + cursor[2:]], "newer release"),
             (["READ", cursor, "LIMIT", 0], "LIMIT must"), (["READ", cursor, "BLOCK", -1], "BLOCK"),
             (["READ", cursor, "COUNT", 1], "COUNT"), (["OPEN", "y", "x"], "below its end"),
             (["OPEN", "w", "y", "AT", snapshot], "inside the snapshot"),

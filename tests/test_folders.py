@@ -17,8 +17,9 @@ from waiting import wait_until
 
 
 def contents(*folders):
+    """Without drafts, which a kill may leave behind and any start removes."""
     return {path: path.read_bytes() for folder in folders for path in folder.rglob("*")
-            if path.is_file()}
+            if path.is_file() and not path.match(".*.tmp")}
 
 
 def refusal(cluster, name, *flags):

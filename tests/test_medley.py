@@ -32,6 +32,8 @@ from waiting import wait_until
 
 OLD = os.environ.get("WEIR_OLD")
 NEW_WORDS = {b"ADDBY", b"IFGE", b"IFLE"}
+# How a transaction across groups is refused by the release before, and until the upgrade's end.
+TOO_EARLY = ("the keys must be equal up to", "need `weir upgrade finish`")
 SHAPES = {"five": {"memory": 5, "proxies": 1},
           "wide": {"compute": 7, "memory": 7, "proxies": 1, "memory_lanes": 1}}
 SIZES = {"memtable_size": "1MiB", "range_size": "16MiB"}
@@ -72,7 +74,8 @@ def recording(cluster, seed, network, programs, lacked=frozenset()):
         wait_until(functools.partial(traffic.read_everything, names[0]))
         print(Counter(call.outcome for call in traffic.calls()), tally.totals(COUNTERS))
         for call in traffic.calls():
-            if call.outcome in ("ERR", "EXECABORT") and lacked & set(call.words):
+            if lacked and call.outcome in ("ERR", "EXECABORT", "CROSSSLOT") and (
+                    lacked & set(call.words) or any(text in call.reply.text for text in TOO_EARLY)):
                 call.reply = Error("BUSY it is unknown to a node, so it must change nothing")
         traffic.check()
 

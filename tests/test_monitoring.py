@@ -85,6 +85,31 @@ def test_the_pages_are_sound_and_hold_all_that_alerts_and_docs_name(shared_clust
     assert "weir_owner_writes_total" not in cluster.metrics("memory-0")
 
 
+def test_each_query_of_the_dashboard_finds_real_series_with_its_legend(shared_cluster, tmp_path):
+    cluster, series = shared_cluster, []
+    wait_until(lambda: total(cluster, "compute", "weir_owner_ranges"))
+    pages = {name: cluster.metrics_page(name) for name in ("compute-0", "compute-1", "memory-0")}
+    with Backup(cluster, tmp_path / "backup").running("--metrics=127.0.0.1:0") as backup:
+        pages["backup"] = "".join(f"{name} 1\n" for name in backup.metrics())
+    for instance, page in pages.items():
+        for name, labels in re.findall(r"^(\w+)(?:\{(.*)\})? ", page, re.MULTILINE):
+            series.append({"series": f'{name}{{job="weir",instance="{instance}",{labels}}}',
+                           "values": "1+1x4"})
+    tests = []
+    for panel in json.loads(ALERTS.with_name("dashboard.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            query = target["expr"].replace("$job", "weir").replace("$__rate_interval", "3m")
+            for label in re.findall(r"\{\{(\w+)\}\}", target["legendFormat"]):
+                # Leaves out all series that lack the label.
+                query = f'label_replace({query}, "lacks", "it", "{label}", "")'
+                query = f"{query} unless on (lacks) label_replace(vector(1), 'lacks', 'it', '', '')"
+            tests.append({"expr": f"group({query})", "eval_time": "4m",
+                          "exp_samples": [{"labels": "{}", "value": 1}]})
+    (tmp_path / "test.yml").write_text(json.dumps(
+        {"tests": [{"interval": "1m", "input_series": series, "promql_expr_test": tests}]}))
+    promtool("test", "rules", tmp_path / "test.yml")
+
+
 def test_a_loops_times_are_parts_of_its_life(shared_cluster):
     page = shared_cluster.metrics("memory-0")
     life = time.time() - page["process_start_time_seconds"] + 1

@@ -72,7 +72,7 @@ def overwrite_under_snapshots(cluster, writes):
 def test_a_copy_is_repaired_though_snapshots_keep_many_large_versions(new_cluster):
     cluster = new_cluster
     overwrite_under_snapshots(
-        cluster, [{"k": value_of(number) + bytes(1_000_000)} for number in range(10)])
+        cluster, [{"k": value_of(number, 1_001_000)} for number in range(10)])
     damage(cluster, NODES[0], 5, flip)
     wait_until(lambda: cluster.metrics(NODES[0])[REPAIRS] or count_problems(cluster, "snapshot"))
     promise(cluster.metrics(NODES[0])[REPAIRS], "it waits until the snapshots are closed")
@@ -81,7 +81,7 @@ def test_a_copy_is_repaired_though_snapshots_keep_many_large_versions(new_cluste
 @open_bug("a repair waits for snapshots if no one copy can read all that they keep of a key")
 def test_copies_are_repaired_if_each_has_lost_another_version_of_a_key(new_cluster):
     cluster = new_cluster
-    overwrite_under_snapshots(cluster, [{"k": value_of(number) * 300} for number in range(3)])
+    overwrite_under_snapshots(cluster, [{"k": value_of(number, 303_900)} for number in range(3)])
     cluster.down()
     for number, name in enumerate(NODES):
         damage(cluster, name, number, flip)

@@ -4,11 +4,12 @@ import itertools
 import runpy
 import signal
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 from random import Random
 from threading import Event
+from types import SimpleNamespace
 from unittest import mock
 
 from background import in_background
@@ -20,14 +21,32 @@ with mock.patch.object(sys, "path", [str(EXAMPLES / "python"), *sys.path]):
 RIDERS = ["ana", "bo", "cy"]
 
 
+def audit(cluster):
+    """All balances follow from the receipts, in one RANGE. Returns each owner's sums by kind of
+    key, and the names of each kind."""
+    flat = cluster.patient(decode_responses=True).execute_command("RANGE", "wallets/", "wallets0")
+    sums, names, fees = defaultdict(Counter), defaultdict(set), 0
+    for key, cents in zip(flat[::2], map(int, flat[1::2])):
+        owner, field = key.removeprefix("wallets/{").split("}")
+        kind, _, name = field.partition("/")
+        sums[owner][kind] += cents
+        names[kind].add(name)
+        fees += cents // 5 if kind == "paid" else 0
+    for rider in sums.keys() - {"kim", "platform"}:
+        assert 0 <= sums[rider]["cash"] == sums[rider]["payment"] - sums[rider]["paid"]
+    fares = sum(one["paid"] for one in sums.values())
+    assert (sums["kim"]["cash"], sums["platform"]["fees"]) == (fares - fees, fees)
+    return SimpleNamespace(sums=sums, names=names)
+
+
 class Ledger:
-    """Every payer posts the same payments and transfers. Counters never send anything again."""
+    """Every payer posts the same payments and fares. Counters never send anything again."""
 
     def __init__(self, cluster):
         self.cluster, self.stop = cluster, Event()
         self.example = EXAMPLE
         self.progress = Counter()
-        self.credited, self.transferred = [], set()
+        self.credited, self.settled = [], set()
         self.counts, self.unknown_counts = [], []
 
     def pay(self, name, node):
@@ -39,8 +58,8 @@ class Ledger:
             if self.example["credit"](client, rider, number, 100):
                 self.credited.append(number)
             cents = Random(number).randrange(1, 250)
-            if self.example["transfer"](client, rider, number, "cash", "tips", cents):
-                self.transferred.add(number)
+            if self.example["settle"](client, number, rider, "kim", cents):
+                self.settled.add(str(number))
             self.progress[name] += 1
 
     def count(self, name):
@@ -58,22 +77,6 @@ class Ledger:
                 else:
                     assert "BUSY" in str(reply)
 
-    def audit(self):
-        """Each rider's balances follow from the receipts. Returns the numbers of those."""
-        flat = self.cluster.patient(decode_responses=True).execute_command(
-            "RANGE", "wallets/", "wallets0")
-        rows = dict(zip(flat[::2], map(int, flat[1::2])))
-        numbers = {"payment": set(), "transfer": set()}
-        for rider in RIDERS:
-            key, sums = partial(self.example["key"], rider), Counter()
-            for kind, name in itertools.product(numbers, rows):
-                if name.startswith(key(kind)):
-                    numbers[kind].add(int(name.split("/")[-1]))
-                    sums[kind] += rows[name]
-            assert rows.get(key("tips"), 0) == sums["transfer"]
-            assert 0 <= rows.get(key("cash"), 0) == sums["payment"] - sums["transfer"]
-        return numbers
-
 
 def test_racing_clients_keep_balances_exact_through_kills_freezes_and_splits(new_cluster):
     cluster, ledger = new_cluster, Ledger(new_cluster)
@@ -88,7 +91,7 @@ def test_racing_clients_keep_balances_exact_through_kills_freezes_and_splits(new
         before = ledger.progress.copy()
         wait_until(lambda: [job.result() for job in running if job.done()] or all(
             ledger.progress[name] > before[name] + 3 for name in names), timeout=300)
-        ledger.audit()
+        audit(cluster)
 
     def give_all_to(node):
         for rider in RIDERS:
@@ -116,10 +119,11 @@ def test_racing_clients_keep_balances_exact_through_kills_freezes_and_splits(new
                     cluster.start(name)
                 cluster.wait_healthy()
 
-    receipts = ledger.audit()
-    assert receipts["payment"] == set(range(max(ledger.progress[name] for name in payers)))
+    receipts = audit(cluster).names
+    count = max(ledger.progress[name] for name in payers)
+    assert receipts["payment"] == set(map(str, range(count)))
     assert len(ledger.credited) == len(set(ledger.credited))
-    assert receipts["transfer"] == ledger.transferred != receipts["payment"]
+    assert receipts["paid"] == ledger.settled != receipts["payment"]
     total = int(cluster.patient().get("wallets/{bo}count"))
     assert len(set(ledger.counts)) == len(ledger.counts) and max(ledger.counts) <= total
     assert 0 <= total - len(ledger.counts) <= len(ledger.unknown_counts)

@@ -43,6 +43,7 @@ from recorded.replacements import Replacements
 from recorded.stuck import Stuck
 from recorded.tides import Tides
 from recorded.traffic import Traffic
+from recorded.transfers import Transfers
 from recorded.witnesses import Witnesses
 from recorded.workloads import Chain, spreading
 from sanitizers import SANITIZED
@@ -149,7 +150,7 @@ def record(folder, seed, ack, kind, *means):
         servers = [node["name"] for node in cluster.nodes("compute")]
         dumps = Dumps(cluster, seed, kind.DUMP_REST_S, 5 if Faults.THOROUGH else 1)
         points = Points(cluster, seed, 5 if Faults.THOROUGH else 2)
-        copiers = [points, dumps] if kind.DUMPS else []
+        copiers = ([points] if kind.BACKS_UP else []) + [dumps] if kind.DUMPS else []
         ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
             with saving_history(cluster, traffic), background_load(cluster, kind.BENCH_FLAGS):
@@ -302,6 +303,15 @@ def test_damage(tmp_path, seed, ack):
 @ack_modes("memory")
 def test_partitions(tmp_path, seed, ack):
     in_own_process(record_partitions, tmp_path, seed, ack)
+
+
+def record_transfers(folder, seed, ack):
+    record(folder, seed, ack, Transfers, Network())
+
+
+@ack_modes("disk")
+def test_transfers(tmp_path, seed, ack):
+    in_own_process(record_transfers, tmp_path, seed, ack)
 
 
 def record_abandons(folder, seed, ack):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster import LONG_LEASE
 from patience import Patient
 from test_fencing import ask, connect, frozen
 from waiting import wait_until
@@ -42,6 +43,18 @@ def test_a_process_is_ready_only_while_it_can_serve(new_cluster):
     for file in Path(cluster.node("memory-0")["data_dir"]).glob("journal/journal-*"):
         file.unlink(missing_ok=True)
     await_status(["memory-0"], 503)
+
+
+def test_errors_blame_the_memory_nodes_that_are_away(new_cluster):
+    cluster = new_cluster
+    cluster.up(proxies=1, **LONG_LEASE)
+    Patient(*cluster.node("proxy-0")["resp"].split(":")).set("a", 1)
+    with connect(cluster, "proxy-0") as link, frozen(cluster, "memory-1"):
+        cluster.kill("memory-2")
+        reply = ask(link, b"GET", b"a")
+        assert reply.startswith("-BUSY") and "memory-0" not in reply, reply
+        assert "memory-1" in reply and "memory-2" in reply, reply
+        assert "memory" in ask(link, b"SET", b"a", b"2")
 
 
 def test_a_node_takes_writes_from_its_first_connection(new_cluster):

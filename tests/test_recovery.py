@@ -261,7 +261,7 @@ def test_a_recovery_names_each_range_first_and_admits_no_node_that_comes_back(ne
         cluster.run("node", "lost", name)
     # Standard error has room for one line, so the command waits before the second range.
     reader, writer = os.pipe()
-    os.write(writer, b"." * (fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1) - 150))
+    os.write(writer, b"." * (fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1) - 300))
     with subprocess.Popen([WEIR, "recover", "--accept-loss", "--dir", cluster.dir], text=True,
                           stdout=subprocess.PIPE, stderr=writer) as command, open(reader) as errors:
         os.close(writer)
@@ -271,6 +271,7 @@ def test_a_recovery_names_each_range_first_and_admits_no_node_that_comes_back(ne
         announced = errors.read()
         assert command.wait() == 0
     assert 'Reopening the range from the start to "b". It may have lost writes' in announced
+    assert "that wrote to it and had no answer by 20" in announced
     assert cluster.patient().get("z") == b"old"
 
 

@@ -275,8 +275,8 @@ def test_every_command_on_every_node(cluster, node, prefix):
                      .execute()) == [True, "4", 1, 0]
     assert call("RANGE", group, state, "AT", snapshot) == [fare, "3"]
     assert call("SNAPSHOT", "CLOSE", snapshot) == "OK"
-    with pytest.raises(redis.ResponseError, match="equal up to"):
-        client.delete(fare, "other")
+    with pytest.raises(redis.ResponseError, match="CROSSSLOT .* 256 groups"):
+        client.delete(fare, *range(256))
     with pytest.raises(redis.ResponseError, match="invalid expire time"):
         client.set(fare, "5", ex=-1)
     assert cluster.patient(1 - node).get(fare) == b"4"

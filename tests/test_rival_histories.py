@@ -103,6 +103,36 @@ def test_an_etcd_that_is_restored_from_a_rivals_backup_stops_no_node(new_cluster
     assert cluster.patient().get("z") == b"new"
 
 
+def test_a_clones_recovery_retires_no_node_of_the_original(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.up(compute_args="--fixed-replicas")
+    cluster.patient().set("z", "old")
+    cluster.down()
+    folders = {name: cluster.node(name)["data_dir"] for name in ("etcd-0", *FIRST_SET)}
+    for name, folder in folders.items():
+        shutil.copytree(folder, tmp_path / name)
+
+    # The clone gives up the disks of two nodes.
+    shutil.rmtree(folders["etcd-0"])
+    cluster.start("etcd-0")
+    assert "Cloned" in cluster.run("init", "--clone", "--from", folders["memory-0"]).stdout
+    for name in (*FIRST_SET, "compute-0"):
+        if name in FIRST_SET[1:]:
+            shutil.rmtree(folders[name])
+        cluster.start(name)
+    reopen_and_write(cluster)
+    cluster.down()
+
+    for name in ("etcd-0", *FIRST_SET[1:]):
+        shutil.rmtree(folders[name])
+        shutil.copytree(tmp_path / name, folders[name])
+    for name in ("etcd-0", *FIRST_SET[1:], "compute-0"):
+        cluster.start(name)
+    stray = cluster.run("local", "start", "memory-0", check=False)
+    assert stray.returncode == 1 and "has run in a clone" in stray.stderr
+    assert cluster.patient().get("z") == b"old"
+
+
 def with_rivals_that_never_stop(folder):
     network = Network()
     with managed_cluster(folder / "cluster") as cluster:

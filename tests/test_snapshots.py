@@ -205,6 +205,7 @@ def is_gone(client, snapshot, start, end):
     return False
 
 
+@pytest.mark.long_lease  # During a take-over, a second CLOSE may get OK.
 def test_a_snapshot_outlives_merges_and_a_restart_of_every_node(cluster):
     rows = {b"%04d" % number: os.urandom(1000) for number in range(1000)}
     write(cluster.redis(), rows)

@@ -2,8 +2,9 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
-from admin import owner_of
+from admin import owner_of, starts
 from conftest import managed_cluster
 from journal_folders import freeze
 from network import Network
@@ -90,6 +91,40 @@ def test_after_a_power_cut_the_status_names_an_awaited_witness(new_cluster):
         for problem in cluster.status()["problems"]))
     cluster.run("node", "lost", witness)
     assert cluster.patient().get("key") == b"old"
+
+
+def test_a_drain_waits_for_the_notes_of_a_joined_range(new_cluster):
+    cluster = new_cluster
+    members, _ = start(cluster, memory=6)
+    cluster.run("split", "m")
+    witnesses = wait_until(lambda: len(named := cluster.status()["ranges"][-1]["witnesses"]) == 2
+                           and named)
+    leaving = witnesses[0]
+    # No note is freed while this node is silent.
+    spare, = {node["name"] for node in cluster.nodes("memory")} - {*members, *witnesses}
+    cluster.kill(spare, signal.SIGTERM)
+
+    def has_a_note():
+        cluster.patient().set("x", "new")
+        return cluster.metrics(leaving)["weir_witness_kept_notes"] > 0
+
+    cluster.kill(members[0], signal.SIGTERM)
+    wait_until(has_a_note)
+    cluster.start(members[0])
+    cluster.patient().delete("x")
+    wait_until(lambda: starts(cluster.status()) == [b""], timeout=120)
+
+    def is_only_kept_for_notes():
+        status = cluster.status()
+        node, = (node for node in status["nodes"] if node["name"] == leaving)
+        assert not node["drained"]
+        return node["draining"] and leaving not in status["ranges"][0]["witnesses"]
+
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(cluster.run, "node", "drain", leaving)
+        wait_until(is_only_kept_for_notes)
+        cluster.start(spare)
+        assert "notes of joined ranges" in drain.result().stdout + drain.result().stderr
 
 
 def test_a_drained_node_is_no_witness_and_forgets_its_notes(new_cluster):

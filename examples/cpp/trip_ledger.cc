@@ -15,7 +15,7 @@ using Condition = weir::Operation::Condition;
 using Kind = weir::Operation::Kind;
 using Rows = std::vector<std::pair<std::string, std::string>>;
 
-// Keys that are equal up to the "}" form a group, which can be written atomically.
+// Keys that are equal up to the "}" form a group, which one owner writes in one step.
 std::string Key(int trip, const std::string& field) {
   return "trips/{trip:" + std::to_string(trip) + "}" + field;
 }

@@ -1,4 +1,4 @@
-// A payment that is credited exactly once, and a transfer that cannot overdraw, on ioredis.
+// A payment that is credited exactly once, and a fare that cannot overdraw, on ioredis.
 // Any number of tasks may share the client, which keeps its default settings.
 
 const { readFileSync } = require("node:fs");
@@ -6,8 +6,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 
 const Redis = require("ioredis");
 
-// A transaction stays within a group, so all of a rider's accounts are in one.
-const key = (rider, field) => `wallets/{${rider}}${field}`;
+const key = (owner, field) => `wallets/{${owner}}${field}`;
 
 // Each attempt leaves a receipt and checks for it, so it is safe to repeat after any error.
 async function insist(attempt) {
@@ -41,23 +40,21 @@ function credit(client, rider, payment, cents) {
   return insist(() => transact(client, commands, ["NX", receipt]));
 }
 
-// Returns whether the transfer has been made, now or before. It is not if funds are short.
-// It uses no WATCH, which ioredis would lose unnoticed with its connection.
-function transfer(client, rider, name, source, target, cents) {
-  const [receipt, debited] = [key(rider, `transfer/${name}`), key(rider, source)];
+// Returns whether the fare has been paid, now or before. It is not if funds are short.
+async function settle(client, trip, rider, driver, fare) {
+  const [receipt, fee] = [key(rider, `paid/${trip}`), Math.floor(fare / 5)];
   const commands = [
-    ["SET", receipt, cents],
-    ["DECRBY", debited, cents],
-    ["INCRBY", key(rider, target), cents],
+    ["SET", receipt, fare],
+    ["ADDBY", key(rider, "cash"), -fare, "MIN", 0],
+    ["ADDBY", key(driver, "cash"), fare - fee],
+    ["ADDBY", key("platform", "fees"), fee], // The busiest account goes last.
   ];
-  return insist(async () => {
-    for (;;) {
-      const [made, balance] = await client.mget(receipt, debited);
-      if (made !== null || Number(balance) < cents) return made !== null;
-      const unchanged = balance === null ? ["NX", debited] : ["IFEQ", debited, balance];
-      if (await transact(client, commands, ["NX", receipt, ...unchanged])) return true;
-    }
-  });
+  try {
+    return await insist(() => transact(client, commands, ["NX", receipt, "WHY"]));
+  } catch (error) {
+    if (!error.message.startsWith("GUARD")) throw error;
+    return error.message.startsWith("GUARD 1 NX");
+  }
 }
 
 async function main(address = "127.0.0.1:7000", rider = "cy") {
@@ -68,13 +65,14 @@ async function main(address = "127.0.0.1:7000", rider = "cy") {
   for (let count = 0; count < 2; ++count) {
     console.log((await credit(client, rider, "p7", 1850)) ? "credited" : "already credited");
   }
-  for (const name of ["t1", "t1", "t2"]) {
-    const made = await transfer(client, rider, name, "cash", "tips", 1000);
-    console.log(name, made ? "made" : "declined");
+  const driver = `driver-of-${rider}`;
+  for (const trip of ["t1", "t1", "t2"]) {
+    console.log(trip, (await settle(client, trip, rider, driver, 1000)) ? "paid" : "declined");
   }
-  console.log("cash %s tips %s", ...(await client.mget(key(rider, "cash"), key(rider, "tips"))));
+  const balances = await client.mget(key(rider, "cash"), key(driver, "cash"));
+  console.log("rider %s driver %s", ...balances);
   client.disconnect();
 }
 
-module.exports = { credit, transfer };
+module.exports = { credit, settle };
 if (require.main === module) main(...process.argv.slice(2));

@@ -14,7 +14,7 @@ Rows = list[tuple[str, str]]
 
 
 def key(trip: int, field: str) -> str:
-    """Keys that are equal up to the "}" form a group, which can be written atomically."""
+    """Keys that are equal up to the "}" form a group, which one owner writes in one step."""
     return f"trips/{{trip:{trip}}}{field}"
 
 

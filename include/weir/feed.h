@@ -39,12 +39,16 @@ struct Change {
   };
 
   Kind kind = Kind::kPut;
-  bool ends_transaction = true;  // Otherwise the next change belongs to the same one.
+  // Otherwise the next change belongs to the same batch, which is a transaction. But transactions
+  // across groups come in batches of many, and only those may go on in the next page.
+  bool ends_transaction = true;
   std::string_view key;
   std::string_view value;
   std::string_view end;       // Exclusive. If it is empty, it is unbounded.
   int64_t expires_at_ms = 0;  // Since 1970. For a put, 0 means never.
-  Reserved reserved = {};
+  // When its write was sent, by the clock of the client or Redis port that sent it; 0 if unknown.
+  int64_t written_at_ms = 0;
+  uint64_t reserved = 0;
 };
 
 struct FeedPage {

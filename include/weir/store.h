@@ -10,7 +10,8 @@ namespace weir {
 // callback exactly once, on the same thread and never from inside the call itself.
 //
 // Writes to one key group take effect in the order in which they were issued, without waiting for
-// one another. A read sees every write, by any client, that was acknowledged before it was issued.
+// one another. A transaction across groups keeps that order with the writes of its own party: see
+// ActFor(). A read sees every write, by any client, that was acknowledged before it was issued.
 class Store {
  public:
   virtual ~Store() = default;
@@ -23,9 +24,10 @@ class Store {
   void EraseRange(std::string_view start, std::string_view end, WriteCallback done) {
     EraseRest(start, std::string(end), /*has_begun=*/false, std::move(done));
   }
-  // Applies the steps atomically and reports one outcome for each. All keys must be in one group:
-  // equal up to the end of their first "{...}". After kCheckFailed there are outcomes only up to
-  // the step that failed, and none was applied.
+  // Applies the steps atomically and reports one outcome for each. After kCheckFailed there are
+  // outcomes only up to the first step that failed, and none was applied. It is quickest if all
+  // keys are in one group: equal up to the end of their first "{...}". Otherwise write the busiest
+  // last.
   virtual void Transact(std::span<const Operation> operations, TransactionCallback done) = 0;
 
   virtual void Get(std::string_view key, GetCallback done) = 0;
@@ -50,13 +52,14 @@ class Store {
   virtual void CloseSnapshot(std::string_view id, CloseCallback done) = 0;
 
   // For a program that serves many users: the operations issued from now on are for this one. Under
-  // overload each party gets a fair share, so one that asks for little is not refused.
+  // overload each party gets a fair share, so one that asks for little is not refused. Nor do one
+  // party's transactions across groups wait for another's to be answered.
   virtual void ActFor(uint64_t /*party*/) {}
 
   // Gives a cursor at one instant during the call, or at the snapshot's.
   virtual void OpenFeed(const FeedQuery& query, OpenCallback done) = 0;
-  // Following the cursors gives each committed change once, in order for each group, with
-  // transactions whole. kExpired if some are no longer kept: none is ever skipped.
+  // Following the cursors gives each committed change once, in order for each key, and says
+  // where no transaction is half shown. kExpired if some are no longer kept: none is ever skipped.
   virtual void ReadFeed(const FeedRead& read, FeedCallback done) = 0;
 
  private:

@@ -16,6 +16,10 @@ inline constexpr size_t kKeySizeMax = size_t{4} << 10;
 inline constexpr size_t kValueSizeMax = size_t{1} << 20;
 // The keys and values of one transaction together, and also the values that it reports.
 inline constexpr size_t kTransactionSizeMax = size_t{8} << 20;
+// A transaction across groups has at most so many groups, steps, and bytes of keys and values.
+inline constexpr size_t kGroupCountMax = 256;
+inline constexpr size_t kSpreadStepCountMax = 8192;
+inline constexpr size_t kSpreadSizeMax = size_t{1} << 20;
 // The keys and values of one scan's or one multi-key read's answer together.
 inline constexpr size_t kAnswerSizeMax = size_t{64} << 20;
 inline constexpr std::chrono::seconds kSnapshotTtlMax = std::chrono::hours(24);
@@ -26,7 +30,7 @@ struct Status {
     kBusy,         // Refused under overload or partition. A write did not happen and never will.
     kUnknown,      // The write may land: at most once, before this client's later ones to its key.
     kExpired,      // The snapshot is gone.
-    kCrossGroup,   // A transaction's keys are not all in one group.
+    kCrossGroup,   // Past a limit of transactions across groups. Nothing changed.
     kInvalid,      // A bad request, or one past a limit. Nothing changed.
     kDamaged,      // No intact copy of the data could be read.
     kCheckFailed,  // The condition of a transaction's kCheck step did not hold. Nothing changed.

@@ -34,6 +34,18 @@ with a paused proxy, a range that was moved once gave `OK`, and one that was mov
 
 The ranges were deleted one after another, for hundreds of milliseconds after the pause, so the returns caught up with the command. Now [all but the first go out at once](../long-work-born-anew.md#long-commands), and 15 commands of 15 ended well. So did 15 of 15 of the old program that day, so that count proves little.
 
-**What is left.** A range that changes owner twice while the port itself stands still, or before a port that knows few ranges has found it. The reply is true. To end that, verbs would have to say whether they serve a request, since one WRITE may carry a start record and confirm a read.
+## Verbs say when the last request came
 
-**Test.** `test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses` in `tests/test_fencing.py`.
+That left a range that changes owner twice while the port stands still. Three fail-overs of an idle range refused a late range delete in the simulator, in every run.
+
+| Option | Verdict |
+| --- | --- |
+| The last owner hands its uses over | It has stalled. |
+| A verb says whether it serves a request | An idle owner would then copy an adopted write, join a range or move the copies without leaving a trace of the earlier uses. Each needed a case of its own. |
+| **A verb says how long ago the range's last request came** | Built. That time includes what the owner has inherited, so it reaches every copy that a later owner may ask. |
+
+A replica takes that age off the time at which the verb arrives, so any delay errs late. Ages under 5 ms are not sent, and a busy range's verbs are as they were. Time records, changes of witnesses and catch-ups no longer count as uses either.
+
+**What is left.** A new owner still knows only when the range was last used, and not at which key. So if the interval ends inside a range that changes owner, a use of that range's other keys gives `UNKNOWN`, as it does without any change of owner. The reply is true.
+
+**Tests.** `NorDoSeveralThoughEachWritesToTheReplicas` and `OwnersThatServeNothingPassAUseOnToNewCopies` in the simulator, and `test_a_pause_leaves_no_delrange_half_done_whose_keys_nobody_else_uses` in `tests/test_fencing.py`.

@@ -11,7 +11,7 @@ first recovery returned, their data replaced those writes.
 It was then held that only a clock can order the two. But they need no order.
 
 **Fix.** A developer (a model) gave the cluster a **lineage**: the set of its recoveries, each with a random draw. It is in etcd's record, in every node's memory and on the memory nodes' disks. A recovery waits until its nodes have saved it.
-A node joins only if its lineage includes etcd's, or the reverse. Otherwise it refuses before it opens its copies, and names the [three ways out](../../docs/failures.md#rival-histories). A running node stops.
+A node joins only if its lineage includes etcd's, or the reverse. Otherwise it refuses before it opens its copies, and names the [three ways out](../../docs/recovery.md#rival-histories). A running node stops.
 A memory node that was only cut off could be called before it reaches etcd, so a recovery removes the addresses of the silent ones until they register again. Without that, the test read the rival's value.
 With only that, the range stayed closed in 6 of 8 runs: dials from before the recovery got through once the cut healed. So a compute node also drops its connections to a node without an address.
 

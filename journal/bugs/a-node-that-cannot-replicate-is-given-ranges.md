@@ -10,9 +10,12 @@ Before a move fences anybody, its lane sends each replica a call of 4 KiB, and g
 With three compute nodes and 16 ranges, no write then failed from the fourth second on, in three runs of three. Without the fix all three had failures.
 A move costs 12 KiB more. `test_no_range_is_moved_to_a_node_that_cannot_replicate` shows the fix.
 
+A standby takes only so many stuck ranges, lest a few quick machines get more than they can carry. So a node that had most of them kept some, for as long as the fault lasted.
+Now a range that has been stuck for 64 times the standby's patience, about a second, is taken like that of a silent owner, for which there is no limit. No machine that is merely slow lags for so long.
+In `Standby.TakesAllRangesOfAnOwnerThatStaysStuck`, writes to eight ranges took the fault's 8 s before, and now take under 1.5 s. That scenario replaces a test of real processes with dropped packets, which had been expected to fail, and passed three runs of three.
+
 ## What is left
 
-A standby takes only so many stuck ranges, so a node that has most of them keeps some. `test_a_node_that_cannot_replicate_gives_all_its_ranges_up` shows that, and is expected to fail.
 A fail-over may still go to such a node, and so may a move if only its large replies are lost (both read).
 
 ## An earlier attempt that failed

@@ -17,4 +17,8 @@ Such a node may come back with a join, or with later writes. So those ranges go 
 **Tried, and left out.** Having the job scheduler examine a new copy at once gave 487 in one run, and none at all in another, for a cause that we did not find.
 Its timing also led a seed into [a range that stayed closed](kept-copies-wait-for-a-split-that-needs-them.md).
 
-**Since 0.5.** By [the rule of histories](../histories.md), no silent node can come back, so all ranges go side by side. `tests/test_large_recoveries.py` tests that. The speed was not measured again.
+**Since 0.5.** By [the rule of histories](../histories.md), no silent node can come back, so all ranges go side by side. `tests/test_large_recoveries.py` tests that.
+
+**A second cause.** Before its first fence, each range asked all memory nodes for all their copies of all keys, though it looked only at those of its own. It now names its keys.
+`benchmarks/many_nodes.py 9 --ranges-per-node 220 --steps recover` wipes two zones of three. On a crowded machine the command had not ended after about 325 s, and now reopened 1,884 ranges in 117 s. That is 960 a minute, in one run each.
+Meanwhile the closed ranges were offered and tried 56,000 times, which is probably most of what is left.

@@ -38,5 +38,5 @@ A proxy that loses all its witnesses at once is fenced some 50 ms later, however
 **What remains.** Two memory nodes that are paused with the compute node still hide the pause if the third watcher is paused too, or is over 10 ms later than they are. The node then sees just what it sees when that one has died and nobody was paused: a Redis client's request carries no clock. It must serve in that case, so a longer wait would only move the bound.
 A stop of the clock for under 60 ms goes unnoticed, and delays a fence by as much. Compute nodes of 0.3 have no gate.
 
-**Tests.** `src/testing/sim/scenarios/stopped_clocks_test.cc` pauses an owner at each moment of a write, and its five ordinary tests each failed without its fix. `OpenBugNorDoTwoWhileTheThirdIsSilent` shows what remains. `abandoned_writes_test.cc` pauses a proxy with its witness.
+**Tests.** `src/testing/sim/scenarios/stopped_clocks_test.cc` pauses an owner at each moment of a write, and its five ordinary tests each failed without its fix. `TwoDoWhileTheThirdIsSilent` shows what remains, which is now [in the fault model](../where-no-fix-exists.md#three-machines-pause-with-their-clocks). `abandoned_writes_test.cc` pauses a proxy with its witness.
 `src/protocol/lease/lease_periods_test.cc` has the rules for readings. The tester's run was not repeated.

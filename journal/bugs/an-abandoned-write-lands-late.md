@@ -22,7 +22,7 @@ In the same way, a resent command has the bytes of one that is meant twice, and 
 - Linking connections by address or `CLIENT SETNAME`: pools share both among connections that are all alive, and stock clients set no name.
 
 The history is still linearizable, since a write without a reply may take effect at any later time. Where the delay is the node's own, because it was frozen
-or cut off, [fencing](../../docs/commands.md#time-outs) stops the write. Otherwise only the client can, with `IFEQ`. The C++ client numbers its writes, and so
+or cut off, [fencing](../../docs/time-outs.md) stops the write. Otherwise only the client can, with `IFEQ`. The C++ client numbers its writes, and so
 keeps their order across its connections.
 
 **Test.** `tests/test_resends.py` plays run 1 for a [guarded user](../guarded-users.md), whose late write is refused.

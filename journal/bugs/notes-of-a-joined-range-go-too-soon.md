@@ -18,9 +18,17 @@ The audit now credits any mark of a node to a copy that it has buried, up to wha
 - **Keep those notes only while a node is declared lost.** That mended seed 673 alone, and would have kept them for ever beside a node that never returns.
 - **The audit cannot see an archived removal mark.** Seed 608 did archive its marks at once, but a trace showed that the empty member had never held the range.
 
-## What is left
+## Drains
 
-A drain does not wait for the notes of a range without copies. So a witness that is drained and wiped within those two seconds takes its note along.
+A drain looked only at the ranges that are served, so a witness could be drained and wiped while it had such a note. That was not a matter of two seconds: no note is freed while any memory node is silent.
+The rule is now the other way round. **Every note holds a drain up, unless its range has three copies that are caught up.** The planner looks sooner while such notes wait, and the drain says what they wait for.
 
-The simulator covers this rule thinly. Its random runs leave no regular marks, so such notes mostly just stay there, and freeing a note starts no audit by itself.
-With the wait for marks removed, the two seeds took another course and passed. So only `SpentNotesTest` shows that the wait is there.
+We considered marks before each join, which would need no notes afterwards. But a sealed range serves nothing, so its keys would then wait for etcd.
+
+## A second look
+
+Another developer (a model) read the fix and its follow-up, and found no fault. An inventory reads the journal's end after the copies, so that end covers the seal. A mark of a node's earlier process can pass for a later one's only after an old or empty disk, which counts as lost.
+The audit credits less than the planner waits for. The follow-up, for a copy that comes back, had no test and now has one.
+
+The simulator now leaves regular marks while such notes wait, and audits a range whenever one of its notes is freed. At other times it leaves none, as they would only make old disks easier to notice.
+That has not made the random runs sharp: with the wait for marks removed, 2,500 seeds still passed. They seldom join a range while a member lacks its seal. So `SpentNotesTest` remains the only test of the wait.

@@ -29,6 +29,8 @@ class Allowance {
     ~Share() { Return(); }
 
     size_t size() const { return size_; }
+    // For a further operation that this one needs.
+    Share Another(size_t size) const { return {*whole_, size}; }
     // Large answers leave an eighth to the other operations.
     [[nodiscard]] bool Grow(size_t size) {
       size_ += size;

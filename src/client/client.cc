@@ -101,10 +101,7 @@ class PolledClient final : public Client {
   void ReadFeed(const FeedRead& read, FeedCallback done) override {
     store().ReadFeed(read, guard_.Wrap(std::move(done)));
   }
-  void ActFor(uint64_t party) override {
-    // A program's reads must always count against late writes.
-    store().ActFor(party == wire::kBystander ? ~party : party);
-  }
+  void ActFor(uint64_t party) override { store().ActFor(party); }
 
   void Poll(std::chrono::nanoseconds timeout) override {
     if (IsUsable()) {

@@ -20,6 +20,11 @@ Status ValidateKey(std::string_view key) {
   return key.size() > kKeySizeMax ? wire::kLongKey : Status{};
 }
 
+std::string_view LikelyHomeOf(std::span<const Operation> steps) {
+  const auto last = std::find_if(steps.rbegin(), steps.rend() - 1, wire::Writes);
+  return last->key;
+}
+
 // Further bytes cannot change how a bound compares with any valid key.
 Bounds IntervalOf(std::string_view start, std::string_view end) {
   using wire::kBoundSizeMax;
@@ -49,8 +54,9 @@ Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCurs
   if (read.wait < 0ms || read.wait > kFeedWaitMax) {
     return {Status::Code::kInvalid, "a read of a feed may wait for an hour at most"};
   }
-  if (const Status status = cursor.Parse(read.cursor); !status.ok() || !read.until) return status;
-  if (!until.emplace().Parse(*read.until).ok()) {
+  if (const Status status = cursor.Parse(read.cursor); !status.ok()) return status;
+  if (!read.until && !cursor.has_goal()) return {};
+  if (!until.emplace().Parse(read.until ? *read.until : *cursor.goal).ok()) {
     return {Status::Code::kInvalid, "the cursor to read up to is not one that this Weir gives"};
   }
   if (until->interval().Intersect(cursor.interval()) == cursor.interval()) return {};
@@ -105,7 +111,7 @@ class LoopRouter final : public Router {
   void Write(std::span<const Operation> steps, Completion& to, uint64_t tag) override {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
-    const Status* refusal = validity.ok() ? RefusalOfCall(size, steps.front().key) : &validity;
+    const Status* refusal = validity.ok() ? RefusalOfCall(size, LikelyHomeOf(steps)) : &validity;
     if (refusal == nullptr) return writes_.Start(steps, {*allowance_, size}, to, tag);
     AnswerLater([&to, tag, status = *refusal] { to.OnWritten(tag, status, {}); });
   }

@@ -13,7 +13,10 @@ TEST_F(RouterTest, BadRequestsAreAnsweredLaterAndReachNoNode) {
   std::vector<Status::Code> codes;
   const auto record = [&](Status status, auto /*outcomes*/) { codes.push_back(status.code); };
   router->Transact({}, record);
-  router->Transact(std::vector<Operation>{{.key = "{a}"}, {.key = "{b}"}}, record);
+  router->Transact(
+      std::vector<Operation>{{Operation::Kind::kPut, "{a}", std::string(kSpreadSizeMax, 'v')},
+                             {.key = "{b}"}},
+      record);
   for (const Answer* answer : answers) EXPECT_FALSE(answer->code);
   Drain();
   for (const Answer* answer : answers) EXPECT_EQ(answer->code, kInvalid);

@@ -45,8 +45,11 @@ struct Call {
   uint64_t floor_distance = 0;
   bool in_doubt = false;
   bool withdrawn = false;
+  bool insists = false;
   bool presence_only = false;
   bool freeze = false;
+  uint64_t drain = 0;
+  std::string listed;
   Instant due;                    // Of a port's write.
   std::optional<uint64_t> party;  // Of a read, unless it only asks for a route.
   bool sheddable = false;
@@ -334,6 +337,8 @@ class TestCluster {
     if constexpr (requires { request.key; }) call.key = request.key;
     if constexpr (requires { request.presence_only; }) call.presence_only = request.presence_only;
     if constexpr (requires { request.freeze; }) call.freeze = request.freeze;
+    if constexpr (requires { request.drain; }) call.drain = request.drain.value.id;
+    if constexpr (requires { request.listed; }) call.listed = request.listed.value;
     if constexpr (requires { request.interval; }) call.key = request.interval.start;
     if constexpr (requires { request.operations; }) {
       call.key = StepsOf(request).front().key;
@@ -342,6 +347,7 @@ class TestCluster {
       call.number = request.number;
       call.in_doubt = request.in_doubt;
       call.withdrawn = request.withdrawn;
+      call.insists = request.insists.value;
       if (request.deadline == 0) return;
       call.due = loop.now() + lease::Distance(clock.Read() + clock_lead.count(), request.deadline) -
                  static_cast<int64_t>(request.overdue_us.value) * 1us;
@@ -409,6 +415,7 @@ class TestCluster {
       range.floor = std::max(range.floor, own_floor);
       range.logged.insert(write.number);
       for (const Operation& step : steps) {
+        if (!wire::Writes(step)) continue;
         data[std::string(step.key)] = applied.emplace_back(step.key, step.value).second;
         if (step.kind == Operation::Kind::kErase) data.erase(std::string(step.key));
       }

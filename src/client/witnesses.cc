@@ -53,10 +53,16 @@ void Witnesses::Ask(Urgency urgency, const OnAnswer& on_answer) {
   const size_t sought = seeks ? turn_++ % (nodes_.size() - first_count) : SIZE_MAX;
   size_t index = 0;
   for (Witness& witness : nodes_ | std::views::drop(first_count)) {
-    if (index++ == sought || (reads_spares && witness.is_preferred))
-      Ask(witness, urgency, on_answer);
+    if (index++ == sought || (reads_spares && witness.rank == 0)) Ask(witness, urgency, on_answer);
   }
-  AskFirst(seeds_, overdue || nodes_.size() < kUsualCount ? count : 0, urgency, on_answer);
+  const auto has_served = [this](const Witness& witness) {
+    return witness.whole_at > loop_.now() - kLateAfter;
+  };
+  const bool lacks_nodes =
+      nodes_.size() < kUsualCount || (overdue && std::ranges::none_of(nodes_, has_served));
+  if (lacks_nodes) seeds_count_until_ = loop_.now() + kSpareReadingPeriod;
+  if (lacks_nodes || (overdue && loop_.now() < seeds_count_until_))
+    AskFirst(seeds_, count, urgency, on_answer);
 }
 
 void Witnesses::AskFirst(std::list<Witness>& witnesses, size_t count, Urgency urgency,
@@ -92,8 +98,7 @@ void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer
                                  lease::Distance(reply.asked, reply.answered)};
     // As if the question had taken no time on its way, which errs early.
     const Instant at = asked + lease::Distance(reply.asked, reply.contact);
-    lease::Contact contact{std::min(at, reading.answered), reply.unreached, reply.stranded,
-                           reply.is_narrow.value};
+    lease::Contact contact{std::min(at, reading.answered), reply.unreached, reply.stranded};
     if (const auto& informed = reply.informed.value) {
       contact.informed_at =
           asked - std::clamp<Duration>(lease::Distance(*informed, reply.asked), 0ns, 24h * 365);
@@ -122,7 +127,7 @@ bool Witnesses::IsLate(const Witness& witness) const {
 void Witnesses::Sort() {
   const auto rank = [this](const Witness& witness) {
     const bool is_whole = witness.whole_at > loop_.now() - 2 * kSpareReadingPeriod;
-    return std::tuple(IsLate(witness), !is_whole, !witness.is_preferred);
+    return std::tuple(IsLate(witness), !is_whole, witness.rank);
   };
   nodes_.sort([&](const Witness& one, const Witness& other) { return rank(one) < rank(other); });
 }
@@ -142,10 +147,10 @@ void Witnesses::TakeRoster(const std::vector<RunningNode>& nodes) {
     const auto place = static_cast<ptrdiff_t>(loop_.Random() % (nodes_.size() + 1));
     nodes_.emplace(std::next(nodes_.begin(), place), loop_, node.address);
   }
-  const auto preferred = nodes | std::views::take(kOverdueCount);
   for (Witness& witness : nodes_) {
-    witness.is_preferred =
-        std::ranges::count(preferred, witness.address(), &RunningNode::address) > 0;
+    const auto found = std::ranges::find(nodes, witness.address(), &RunningNode::address);
+    const auto place = static_cast<size_t>(found - nodes.begin());
+    witness.rank = found == nodes.end() ? SIZE_MAX : place < kOverdueCount ? 0 : place;
   }
   Sort();
   on_roster_(nodes);

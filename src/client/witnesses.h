@@ -18,7 +18,7 @@ namespace weir::client {
 // none. An answer passes on the node's own contact with its age, so the two leases do not add up.
 //
 // A node that is asked must call the roll of all memory nodes. So all processes prefer the first
-// few of the roster, each in an order of its own.
+// few of the roster, each in an order of its own, and turn to the others in the roster's order.
 class Witnesses {
  public:
   using Urgency = lease::LeasePeriods::Urgency;
@@ -43,7 +43,7 @@ class Witnesses {
     rpc::Caller caller;
     Instant silent_since;  // If it owes an answer.
     bool failed = false;
-    bool is_preferred = false;
+    size_t rank = SIZE_MAX;  // 0 if it is preferred, and otherwise its place in the roster.
     Instant whole_at = Instant::min();  // Of its last answer, if that missed no range.
   };
 
@@ -61,6 +61,7 @@ class Witnesses {
   std::list<Witness> nodes_;
   // Kept apart, because a seed may be another name of one of those.
   std::list<Witness> seeds_;
+  Instant seeds_count_until_;  // Until then they may be the only ones to rule out a pause.
   Instant next_roster_;
   Instant next_spare_reading_;
   std::optional<Instant> misses_since_;  // No answer has covered all ranges since then.

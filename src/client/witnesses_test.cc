@@ -24,9 +24,8 @@ struct WitnessesTest : testing::Test {
       asked.insert(node);
       const uint64_t now = clock.Read();
       const uint64_t contact = clock.At(std::min(loop.now(), last_contact));
-      server.Reply(
-          to, wire::Vouch::Reply{
-                  !cut_off.contains(node), now, contact, now, unreached[node], false, {is_narrow}});
+      server.Reply(to,
+                   wire::Vouch::Reply{!cut_off.contains(node), now, contact, now, unreached[node]});
     });
     server.Handle<wire::Roster>([this, &server](rpc::ReplyTo to, const auto& /*request*/) {
       server.Reply(to, wire::Roster::Reply{roster});
@@ -52,7 +51,6 @@ struct WitnessesTest : testing::Test {
   std::vector<RunningNode> roster;
   std::set<std::string> asked;
   std::set<std::string> cut_off;
-  bool is_narrow = false;
   Instant last_contact = Instant::max();
   std::map<std::string, std::vector<std::string>> unreached;
   Witnesses witnesses{loop, {"a"}, [](const auto& /*nodes*/) {}};
@@ -116,16 +114,16 @@ TEST_F(WitnessesTest, NodesThatMissSomeRangesGiveWayToOneThatMissesNone) {
   EXPECT_THAT(lease.ExceptionsOf(3).unreached, testing::IsEmpty());
 }
 
-TEST_F(WitnessesTest, TwoStalledMemoryNodesCostNoWitnessAndNoBreak) {
-  is_narrow = true;
+TEST_F(WitnessesTest, TwoStalledMemoryNodesCostNoWitnessAndSeemNoPause) {
+  const uint64_t pause_count = lease.pause_count();
   for (const Duration length : {30ms, 300ms, 3000ms}) {
     for (const RunningNode& node : roster) unreached[node.address] = {"m1", "m2"};
     loop.RunFor(length);
     unreached.clear();
     loop.RunFor(1s);
   }
-  EXPECT_EQ(lease.current(), 3);
-  EXPECT_TRUE(lease.Lasts(1));
+  EXPECT_EQ(lease.current(), 5);
+  EXPECT_EQ(lease.pause_count(), pause_count);
 }
 
 TEST_F(WitnessesTest, TheFirstOfTheRosterArePreferredAgainOnceTheyAnswer) {
@@ -139,6 +137,13 @@ TEST_F(WitnessesTest, TheFirstOfTheRosterArePreferredAgainOnceTheyAnswer) {
   loop.RunFor(7s);
   EXPECT_THAT(asked, is_among_first);
   EXPECT_EQ(lease.current(), 1);
+}
+
+TEST_F(WitnessesTest, TheNextOfTheRosterStandIn) {
+  loop.stalled = {"a", "b", "c"};
+  loop.RunFor(7s);
+  EXPECT_THAT(asked, testing::Each(testing::Le("h")));
+  EXPECT_THAT(InUse(), testing::ElementsAre("d", "e"));
 }
 
 }  // namespace

@@ -38,9 +38,11 @@ MemoryWatch::MemoryWatch(io::Loop& loop, const NodeOptions& options, uint64_t bu
     : loop_(loop), usual_(usual), budget_(budget_gauge) {
   SetHugePages(budget >= usual + kSpareForHugePages);
   budget_.Set(static_cast<int64_t>(budget));
-  if (budget > options.machine_memory) {
-    spdlog::warn("the memory budget is {}, but this machine gives Weir only {}", FormatSize(budget),
-                 FormatSize(options.machine_memory));
+  if (budget > options.machine_memory / 8 * 7) {
+    spdlog::warn(
+        "the memory budget is {}, but this machine gives Weir only {}, which must hold the "
+        "sockets' buffers too",
+        FormatSize(budget), FormatSize(options.machine_memory));
   }
   timer_.After(kLookPeriod);
 }

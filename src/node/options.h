@@ -57,6 +57,7 @@ struct MemoryOptions {
   uint64_t memtable_size = 0;        // --memtable-size. 0: to suit the pool.
   uint64_t journal_size = 0;         // --journal-size. 0: to suit the pool and the disk limit.
   uint64_t disk_limit = UINT64_MAX;  // --disk-limit
+  bool compresses = true;            // --compression
   Duration verb_latency = 2us;       // --verb-latency
   Duration scrub_period = 24h;       // --scrub-period
   bool poison = false;               // --poison, for tests.

@@ -19,7 +19,7 @@ const cases = {
 
     await assert.rejects(client.set(fare, "0", "EX", 0), /ReplyError: ERR invalid expire time/);
     await assert.rejects(client.lpop(fare), /ERR unknown command/);
-    await assert.rejects(client.del(fare, "other"), /CROSSSLOT/);
+    await assert.rejects(client.del(fare, ...rowKeys), /CROSSSLOT/);
     assert.equal(await client.get(fare), "18.50 €");
   },
 
@@ -32,7 +32,8 @@ const cases = {
 
     const replies = await client.multi().set(fare, "1").get(state).exists(fare).exec();
     assert.deepEqual(replies, [[null, "OK"], [null, null], [null, 1]]);
-    await assert.rejects(client.multi().del(fare).set("other", "1").exec(), /CROSSSLOT/);
+    const across = await client.multi().incr(fare).del(rowKeys.slice(0, 3)).decr(fare).exec();
+    assert.deepEqual(across, [[null, 2], [null, 3], [null, 1]]);
     await assert.rejects(client.multi().del(fare).lpop(state).exec(), /EXECABORT/);
     assert.equal(await client.get(fare), "1");
   },

@@ -20,7 +20,7 @@ const cases = {
     const expiration = { type: "EX", value: -1 };
     await assert.rejects(client.set(fare, "0", { expiration }), /ERR invalid expire time/);
     await assert.rejects(client.lPop(fare), /ERR unknown command/);
-    await assert.rejects(client.del([fare, "other"]), /CROSSSLOT/);
+    await assert.rejects(client.del([fare, ...rowKeys]), /CROSSSLOT/);
     assert.equal(await client.get(fare), "18.50 €");
   },
 
@@ -35,7 +35,8 @@ const cases = {
 
     const replies = await client.multi().set(fare, "1").get(state).exists(fare).exec();
     assert.deepEqual(replies, ["OK", null, 1]);
-    await assert.rejects(client.multi().del(fare).set("other", "1").exec(), /CROSSSLOT/);
+    const across = await client.multi().incr(fare).del(rowKeys.slice(0, 3)).decr(fare).exec();
+    assert.deepEqual(across, [2, 3, 1]);
     await assert.rejects(client.multi().del(fare).lPop(state).exec(), /ERR unknown command/);
     assert.equal(await client.get(fare), "1");
   },

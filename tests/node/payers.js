@@ -5,7 +5,7 @@ import { createInterface } from "node:readline";
 
 import Redis from "ioredis";
 
-import { credit, transfer } from "../../examples/node/payments.cjs";
+import { credit, settle } from "../../examples/node/payments.cjs";
 
 let ending = false;
 const counts = Array(8).fill(0);
@@ -16,7 +16,7 @@ async function pay(index) {
   for (; !ending; ++counts[index]) {
     const name = `${index}-${counts[index]}`;
     await credit(client, rider, name, 100);
-    await transfer(client, rider, name, "cash", "tips", 130);
+    await settle(client, name, rider, "kim", 130);
   }
 }
 

@@ -37,7 +37,8 @@ class _Links:
     def __init__(self, calls: list[Call]) -> None:
         self._next: dict[bytes, bytes] = {}
         for call in calls:
-            groups = sorted(set(map(self.group_of, named_keys(call.words) if call.writes else ())))
+            links = call.writes or call.words[0] == b"EXISTS"  # A count cannot be taken apart.
+            groups = sorted(set(map(self.group_of, named_keys(call.words) if links else ())))
             self._next.update((group, groups[0]) for group in groups[1:])
 
     def group_of(self, key: bytes) -> bytes:
@@ -48,7 +49,7 @@ class _Links:
 
 
 def check_groups(calls: list[Call]) -> None:
-    """Each RANGE, KEYS and EXISTS must lie within one group, or within linked ones."""
+    """Each RANGE and KEYS must lie within one group, or within linked ones."""
     calls = [call for call in calls if call.outcome == "OK" or call.in_doubt]
     links = _Links(calls)
     groups = defaultdict(list)

@@ -15,6 +15,7 @@ from typing import Any, Callable, Iterator, TypeVar
 
 from background import in_background
 from cluster import Cluster
+from recorded.bank import Bank
 from recorded.recorder import Server
 from recorded.traffic import Shape, Traffic
 from recorded.workloads import Chain, spreading
@@ -61,6 +62,9 @@ class Faults:
     DUMPS = THOROUGH
     DUMP_REST_S = 0.5
 
+    # Whether a continuous backup, which must have no gap, runs beside those dumps.
+    BACKS_UP = True
+
     def __init__(self, cluster: Cluster, traffic: Traffic, seed: int) -> None:
         self._cluster = cluster
         self._traffic = traffic
@@ -68,7 +72,8 @@ class Faults:
 
     def prepare(self) -> None:
         """Runs before the clients start."""
-        for words in spreading("", self._names("compute")):
+        areas = Bank.AREAS if self.SHAPE.has_bank else ()
+        for words in spreading("", self._names("compute"), areas):
             self._cluster.run(*words)
 
     def warm_up(self, range_count: int) -> None:

@@ -5,6 +5,7 @@ import re
 
 from recorded.crashes import remove
 from recorded.faults import Faults
+from recorded.traffic import Shape
 from recorded.workloads import Chain, Groups
 from waiting import wait_until
 
@@ -15,6 +16,7 @@ LAYOUTS_MAX = 20
 
 class Losses(Faults):
     FLAGS = {"memory": 5}
+    SHAPE = Shape(links_groups=False)  # A recovery may cut a transaction, and so touch other keys.
 
     def wipe_two_disks(self) -> None:
         """The third copy dies about the time of the split, and so lacks both parts' last writes."""

@@ -1,6 +1,7 @@
 """Pools and disks that fill up, and more load than the nodes can take, with faults meanwhile."""
 
 import itertools
+import os
 
 from recorded.faults import Fault, Faults, single_node
 from recorded.history import Error
@@ -18,6 +19,7 @@ class Overloads(Faults):
                                   "weir_replica_grants_refused_total"}
     BENCH_FLAGS = ["--rate=500", "--keys=5000"]
     KEEPS_SNAPSHOTS = False  # They would keep the disks full.
+    BACKS_UP = False  # Full disks drop the change feed's log.
 
     _serials = itertools.count()
 
@@ -68,13 +70,16 @@ class Overloads(Faults):
         wait_until(lambda: self._cluster.run("move", key, owner, check=False).returncode == 0, 120)
 
     def _fill(self, cause: str) -> list[bytes]:
-        """Adds large values until one is refused for that cause, and returns their keys."""
+        """Adds large values until one is refused for that cause, and returns their keys.
+
+        The values are random, since files would keep almost nothing of ones that compress.
+        """
         keys: list[bytes] = []
         with self._traffic.connect(self._any("compute")) as client:
             def refused() -> bool:
                 for _ in range(16):
                     keys.append(b"z{%d}" % next(self._serials))
-                    call = client.call([(b"SET", keys[-1], keys[-1].ljust(200_000, b"."))])[0]
+                    call = client.call([(b"SET", keys[-1], os.urandom(200_000))])[0]
                     if isinstance(call.reply, Error):
                         return cause in call.reply.text
                 return False

@@ -149,7 +149,7 @@ class Tides(Rebalances):
         self._surge()
         self._traffic.insist((b"DEL", key) for key in keys)
         yield
-        wait_until(lambda: not {RESERVED, *CUTS} & self._cuts(), 120)
+        wait_until(lambda: not self._cuts(), 120)
         self._traffic.insist(words for key in keys
                              for words in [(b"GET", key), (b"RANGE", key, key + b"~")])
 
@@ -177,7 +177,9 @@ class Tides(Rebalances):
             wait_until(was_cut, 120)
 
     def _cuts(self) -> set[bytes]:
-        return {start.partition(b"!")[0] for start in starts(self._cluster.status())}
+        """A range that begins at a recorded key behind the surge's own counts too."""
+        return {cut for start in starts(self._cluster.status()) for cut in (RESERVED, *CUTS)
+                if start.startswith(cut)}
 
     def _sealer(self) -> str:
         """Returns a compute node that has just sealed a range. The first may be the idle one."""

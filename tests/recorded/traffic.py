@@ -3,7 +3,7 @@
 import contextlib
 import time
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -11,6 +11,8 @@ from threading import Event, get_ident
 from typing import Callable, ContextManager, Iterable, Iterator, Sequence
 
 from background import in_background
+from recorded.bank import Bank
+from recorded.check_books import Books
 from recorded.check_groups import check_groups
 from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
@@ -37,6 +39,8 @@ class Shape:
     value_size_max: int = 3000
     mget_count: int = 10  # In one pipeline.
     pinned: Sequence[tuple[str, str]] = (Groups.INTERVAL, Chain.INTERVAL)  # By lasting snapshots.
+    links_groups: bool = True
+    has_bank: bool = False
 
 
 class Traffic:
@@ -49,12 +53,16 @@ class Traffic:
         self._group_calls: list[Call] = []
         self._chain_calls: list[Call] = []
         self._lasting_calls: list[Call] = []
+        self._bank = Bank(prefix) if shape.has_bank else None
+        self._transfers: list[Call] = []
+        self._audits: dict[str, list[Call]] = {name: [] for name in servers}
+        self._feeds: dict[str, list[Call]] = {name: [] for name in servers}
         self._servers = servers
         self._prefix = prefix
         self._excused = excused
         self._pause_s = shape.pause_s
         self._chance = Random(f"traffic {seed}")
-        self._groups = Groups(prefix, shape.value_size_max)
+        self._groups = Groups(prefix, shape.value_size_max, shape.links_groups)
         self._chain = Chain(prefix, shape.mget_count)
         self._pagers = Pagers([self._interval(bounds) for bounds in shape.pinned],
                               lambda: self._groups.open_groups() + self._chain.links)
@@ -64,10 +72,13 @@ class Traffic:
         self._absences: list[tuple[str, float, float]] = []
 
     def calls(self) -> list[Call]:
-        return self._group_calls + self._chain_calls + self._lasting_calls
+        return self._group_calls + self._chain_calls + self._lasting_calls + self._transfers + [
+            call for calls in self._audits.values() for call in calls]
 
     def check(self, dumps: Iterable[Call] = ()) -> None:
         """Raises Violation unless the promises allow all that the clients saw and dumps hold."""
+        if self._bank:
+            dumps = self._check_bank(self._bank, list(dumps))
         calls = self._group_calls + self._chain_calls
         for absence in self._absences:
             fence(calls, *absence)
@@ -88,6 +99,7 @@ class Traffic:
         with open(path, "w") as file:
             file.write(f"Add {time.time() - time.monotonic():.6f} to a time to get Unix time.\n")
             file.writelines(f"{call}\n" for call in sorted(self.calls(), key=lambda c: c.sent))
+            file.writelines(f"{call}\n" for calls in self._feeds.values() for call in calls)
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
@@ -98,12 +110,14 @@ class Traffic:
             (self._pagers.commands, self._lasting_calls)]
         jobs = [partial(self._client, server, source, history, Random(self._chance.random()))
                 for server in self._servers.values() for source, history in sources]
+        jobs += self._bank_jobs(self._bank) if self._bank else []
         with in_background(jobs, self._stop) as self._clients:
             yield
 
     def wait_for_service(self) -> None:
         """Returns once new scans across ranges and new writes all over the keys succeed."""
         group_start, chain_start = len(self._group_calls), len(self._chain_calls)
+        transfer_start = len(self._transfers)
         areas = [self._prefix + area.encode() for area in (*Groups.PREFIXES, *Chain.LINKS)]
 
         def served() -> bool:
@@ -111,6 +125,9 @@ class Traffic:
             calls = self._group_calls[group_start:] + self._chain_calls[chain_start:]
             done = [call for call in calls if call.outcome == "OK"]
             keys = [named_keys(call.words)[0] for call in done if call.writes]
+            paid = sum(call.outcome == "OK" for call in self._transfers[transfer_start:])
+            if self._bank and paid < 50:
+                return False
             return (sum(call.words == self._chain.scan for call in done) >= 5 and len(keys) >= 100
                     and all(any(key.startswith(area) for key in keys) for area in areas))
 
@@ -206,7 +223,7 @@ class Traffic:
                 for start in range(0, len(reads), 64):
                     if any(c.outcome == "BUSY" for c in connection.call(reads[start:start + 64])):
                         return False
-        return True
+        return not self._bank or self._read_bank(self._bank, name)
 
     def read_keys(self, wanted: Callable[[bytes], bool]) -> bool:
         """Reads each written key that is wanted by itself. Returns false if one was refused."""
@@ -220,6 +237,42 @@ class Traffic:
                     reader.send(reads[start:start + 64])
             calls = [call for reader in readers for call in reader.receive()]
         return all(call.outcome == "OK" for call in calls)
+
+    def _bank_jobs(self, bank: Bank) -> Iterator[partial[None]]:
+        for name, server in self._servers.items():
+            audits, feed = self._audits[name], self._feeds[name]
+            self._insist((b"FEED", b"OPEN", *bank.interval), feed)
+            sources: list[tuple[Source, list[Call]]] = [
+                *[(lambda chance, _: bank.pay(chance), self._transfers)] * 2,
+                (bank.reader(audits), audits), (bank.follower(feed), feed)]
+            for source, history in sources:
+                yield partial(self._client, server, source, history, Random(self._chance.random()))
+
+    def _read_bank(self, bank: Bank, name: str) -> bool:
+        feed = self._feeds[name]
+        with contextlib.closing(Connection(self._servers[name], feed)) as connection:
+            follow = bank.follower(feed)
+            while isinstance(page := connection.call(follow(self._chance, 0))[0].reply, tuple):
+                if not page[1]:
+                    return self._insist(bank.scan, self._audits[name]).outcome == "OK"
+        check_outcomes(feed)
+        return False
+
+    def _check_bank(self, bank: Bank, dumps: list[Call]) -> list[Call]:
+        """Returns the dumps without its rows."""
+        def part(dump: Call, inside: bool) -> Call:
+            assert isinstance(dump.reply, tuple)
+            return replace(dump, reply=tuple(
+                word for key, value in zip(dump.reply[::2], dump.reply[1::2])
+                if isinstance(key, bytes) and key.startswith(bank.interval[0]) == inside
+                for word in (key, value)))
+
+        books = Books(self._transfers)
+        audits = [call for calls in self._audits.values() for call in calls]
+        books.check_reads(audits + [part(dump, True) for dump in dumps], len(Bank.AREAS))
+        for feed in self._feeds.values():
+            books.check_feed(feed)
+        return [part(dump, False) for dump in dumps]
 
     def _interval(self, bounds: tuple[str, str]) -> Interval:
         return self._prefix + bounds[0].encode(), self._prefix + bounds[1].encode()

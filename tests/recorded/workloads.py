@@ -2,7 +2,7 @@
 
 import itertools
 from random import Random
-from typing import Iterator
+from typing import Iterator, Sequence
 
 from recorded.history import Words, transaction
 
@@ -13,11 +13,12 @@ def _new_value(chance: Random, max_size: int) -> bytes:
     return (b"v%d" % next(_serials)).ljust(chance.randrange(max_size), b".")
 
 
-def spreading(prefix: str, compute_nodes: list[str]) -> Iterator[tuple[str, ...]]:
+def spreading(prefix: str, compute_nodes: list[str],
+              areas: Sequence[str] = ()) -> Iterator[tuple[str, ...]]:
     """The admin commands that spread the recorded keys over ranges and owners."""
     for letter in Groups.PREFIXES[1::2]:
         yield "split", prefix + letter
-    for link, owner in zip(Chain.LINKS, itertools.cycle(compute_nodes)):
+    for link, owner in zip([*Chain.LINKS, *areas], itertools.cycle(compute_nodes)):
         yield "split", prefix + link
         yield "move", prefix + link, owner
 
@@ -25,7 +26,8 @@ def spreading(prefix: str, compute_nodes: list[str]) -> Iterator[tuple[str, ...]
 class Groups:
     """All clients fight over a few groups of three keys and a counter, then move on to others.
 
-    Moving on keeps a lost write from being covered up by the next one.
+    Moving on keeps a lost write from being covered up by the next one. Linked groups come in pairs,
+    whose two lie in different ranges, and a command may have keys of both.
     """
 
     PREFIXES = "abcdefgh"
@@ -33,7 +35,8 @@ class Groups:
     BATCHES_PER_GROUP = 40
     INTERVAL = ("a", "i")
 
-    def __init__(self, prefix: bytes, value_size_max: int) -> None:
+    def __init__(self, prefix: bytes, value_size_max: int, linked: bool) -> None:
+        self._linked = linked
         self._prefix = prefix
         self._value_size_max = value_size_max
         self._batches = 0
@@ -53,7 +56,7 @@ class Groups:
 
     def reads(self) -> list[Words]:
         """Reads every group so far, oldest first."""
-        groups = map(self._name, range(self._first_open() + self.OPEN_GROUPS))
+        groups = map(self._name, range(self._first_open() + self.OPEN_GROUPS + 1))
         return [(b"RANGE", group, group + b"~") for group in groups]
 
     def overwrite(self, chance: Random, key: bytes) -> Words:
@@ -79,8 +82,13 @@ class Groups:
         value = self._last_sent[key] = _new_value(chance, self._value_size_max)
         return value
 
+    def _either(self, chance: Random, group: bytes) -> bytes:
+        """The group, or the other of its pair."""
+        return self._name(int(group[-6:-1]) ^ (self._linked and chance.random() < 0.3))
+
     def _several(self, chance: Random, group: bytes) -> list[bytes]:
-        return [group + name for name in chance.sample([b"x", b"y", b"z"], chance.randint(2, 3))]
+        return [self._either(chance, group) + name
+                for name in chance.sample([b"x", b"y", b"z"], chance.randint(2, 3))]
 
     def _write(self, chance: Random, group: bytes) -> Words:
         key, several, kind = self._key(chance, group), self._several(chance, group), chance.random()
@@ -117,7 +125,7 @@ class Groups:
         return chance.choice(commands)
 
     def _watched(self, chance: Random, group: bytes) -> list[Words]:
-        key, tag = self._key(chance, group), _new_value(chance, 1)
+        key, tag = self._key(chance, self._either(chance, group)), _new_value(chance, 1)
         return [(b"WATCH", key, tag), (b"GET", key),
                 transaction([self._write(chance, group), (b"EXEC", b"WATCHED", key, tag)])]
 
@@ -132,7 +140,8 @@ class Groups:
             name, *operand = chance.choice(self._conditions(key))
             end = (b"EXEC", name, key, *operand) if chance.random() < 0.5 else (b"EXEC",)
             end += chance.choice([(), (), (chance.choice([b"IFGE", b"IFLE"]), group + b"n", b"0")])
-            return transaction([self._write(chance, group), read, self._write(chance, group), end])
+            writes = [self._write(chance, self._either(chance, group)) for _ in range(2)]
+            return transaction([writes[0], read, writes[1], end])
         if kind < 0.67:
             return chance.choice([(b"STRLEN", key), (b"TYPE", key), (b"EXISTS", *several),
                                   (b"GETRANGE", key, b"1", b"9"),

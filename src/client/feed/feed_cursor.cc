@@ -11,6 +11,7 @@ namespace {
 using wire::kBoundSizeMax;
 
 constexpr std::string_view kPrefix = "f2";  // With the version.
+constexpr std::string_view kBatchPrefix = "f3";
 constexpr std::string_view kUnmarkedPrefix = "f1";
 constexpr size_t kChecksumSize = sizeof(uint64_t);
 // Of the parts once they are decoded. Keys are stored without the start that they share.
@@ -21,11 +22,12 @@ constexpr size_t kIntervalDigitCountMax = 4 * ((2 * (kBoundSizeMax + kVarintSize
 constexpr Status kMalformed{Status::Code::kInvalid, "that is not a feed's cursor"};
 
 Status Unpack(std::string_view text, size_t digit_count_max, std::string& bytes) {
-  if (text.size() > kChecksumSize && text[0] == kPrefix[0] && text[1] > kPrefix[1] &&
+  if (text.size() > kChecksumSize && text[0] == kPrefix[0] && text[1] > kBatchPrefix[1] &&
       text[1] <= '9') {
     return {Status::Code::kInvalid, "that cursor is from a newer release of Weir"};
   }
-  const bool has_prefix = text.starts_with(kPrefix) || text.starts_with(kUnmarkedPrefix);
+  const bool has_prefix = text.starts_with(kPrefix) || text.starts_with(kBatchPrefix) ||
+                          text.starts_with(kUnmarkedPrefix);
   if (!has_prefix || text.size() > kDecodedSizeMax) return kMalformed;
   const std::string_view digits = text.substr(kPrefix.size(), digit_count_max);
   return absl::WebSafeBase64Unescape({digits.data(), digits.size()}, &bytes) ? Status{}
@@ -84,7 +86,7 @@ void FeedCursor::Narrow(const Bounds& keys) {
 }
 
 size_t FeedCursor::held_size() const {
-  size_t size = 0;
+  size_t size = goal ? goal->size() : 0;
   for (const Part& part : parts) size += SizeOf(part);
   return size;
 }
@@ -92,6 +94,7 @@ size_t FeedCursor::held_size() const {
 std::string FeedCursor::Text() const {
   Buffer bytes;
   Encode(bytes, interval(), next);
+  if (goal) Encode(bytes, *goal);
   for (size_t i = 0; i < parts.size(); ++i) {
     if (const std::string_view start = parts[i].keys.start; i > 0) {
       const size_t shared_size =
@@ -101,7 +104,8 @@ std::string FeedCursor::Text() const {
     Encode(bytes, parts[i].place, parts[i].since);
   }
   Encode(bytes, Fixed64{Hash(bytes.view())});
-  return std::string(kPrefix) + absl::WebSafeBase64Escape({bytes.data(), bytes.size()});
+  return std::string(goal ? kBatchPrefix : kPrefix) +
+         absl::WebSafeBase64Escape({bytes.data(), bytes.size()});
 }
 
 Status FeedCursor::Parse(std::string_view text) {
@@ -115,12 +119,14 @@ Status FeedCursor::Parse(std::string_view text) {
       !reader(next)) {
     return kMalformed;
   }
+  goal.reset();
+  if (text.starts_with(kBatchPrefix) && !reader(goal.emplace())) return kMalformed;
   parts = {{.keys = {all.start}}};
   for (size_t size = 0;;) {
     Part& part = parts.back();
     wire::FeedPlace& place = part.place;
     if (!reader(place.stream, place.position, place.write_count) ||
-        (text.starts_with(kPrefix) && !reader(place.mark)) || !reader(part.since) ||
+        (!text.starts_with(kUnmarkedPrefix) && !reader(place.mark)) || !reader(part.since) ||
         place.stream == 0 || place.position > wire::FeedPlace::kSealed) {
       return kMalformed;
     }

@@ -26,6 +26,7 @@ struct FeedCursor {
   // The index of the part that has the key, or else of the nearest.
   size_t IndexOf(std::string_view key) const;
   size_t held_size() const;
+  bool has_goal() const { return goal && !goal->empty(); }
 
   // Letters, digits, '-' and '_', with a checksum. Requires that it is tidy.
   std::string Text() const;
@@ -36,6 +37,9 @@ struct FeedCursor {
 
   std::vector<Part> parts;  // They cover an interval exactly.
   size_t next = 0;          // The part that is read first, so that each gets its turn.
+  // Set while it is inside a batch: see FeedReading. It is the text of the cursor at which that
+  // ends, or empty if that is still to be chosen.
+  std::optional<std::string> goal;
 };
 
 }  // namespace weir::client

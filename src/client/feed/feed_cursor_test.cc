@@ -35,6 +35,18 @@ TEST(FeedCursorTest, ReadsAndWritesTheGoldenCursorWithMarks) {
   EXPECT_EQ(cursor.parts.at(1).place, marked.parts[1].place);
 }
 
+TEST(FeedCursorTest, ReadsAndWritesTheGoldenCursorInsideABatch) {
+  const std::string golden =
+      "f3AWEBegEGZjJnb2FsCQAAAAAAAABkAgAAAAAAAAAAAQEBbQsAAAAAAAAArAIAAAAAAAAAAAAEOzbxEXtk_qg";
+  FeedCursor inside = Sample();
+  inside.goal = "f2goal";
+  EXPECT_EQ(inside.Text(), golden);
+  FeedCursor cursor;
+  ASSERT_TRUE(cursor.Parse(golden).ok());
+  EXPECT_EQ(cursor.goal, inside.goal);
+  EXPECT_EQ(cursor.parts.at(1).place, inside.parts[1].place);
+}
+
 TEST(FeedCursorTest, RefusesOneThatIsCutShortOrMistyped) {
   const std::string text = Sample().Text();
   for (size_t i = 0; i + 1 < text.size(); ++i) {

@@ -1,6 +1,8 @@
 #include "client/feed/feed_reading.h"
 
+#include "client/feed/feed_opening.h"
 #include "client/reads/snapshot.h"
+#include "client/reads/snapshot_id.h"
 
 namespace weir::client {
 namespace {
@@ -18,13 +20,16 @@ constexpr Duration kConfirmationPeriod = 1s;
 
 constexpr Status kPastUntil{Status::Code::kInvalid, wire::kPastUntil};
 
+// A page of a batch looks on when it has none left.
+size_t RoomBelow(size_t limit, size_t used) { return used < limit ? limit - used : 1; }
+
 }  // namespace
 
 FeedReading::FeedReading(Reads& reads, FeedCursor cursor, std::optional<FeedCursor> until,
                          const FeedRead& read, Allowance::Share share, FeedCallback done)
     : reads_(reads),
       cursor_(std::move(cursor)),
-      until_(std::move(until)),
+      goal_(!read.until && cursor_.has_goal() ? Goal::kOfCursor : Goal::kOfCaller),
       limit_(read.limit),
       began_(reads.loop().ExactNow()),
       deadline_(began_ + read.wait),
@@ -32,13 +37,33 @@ FeedReading::FeedReading(Reads& reads, FeedCursor cursor, std::optional<FeedCurs
       done_(std::move(done)),
       poll_(reads, cursor_.interval(), [this] { BeginRound(); }),
       pause_(reads.loop(), [this] { PollAgain(); }) {
-  if (!until_) return;
+  if (until) ReadUntil(std::move(*until));
+  if (goal_ == Goal::kOfCaller && is_in_batch()) cursor_.goal->clear();
+}
+
+void FeedReading::ReadUntil(FeedCursor until) {
+  until_ = std::move(until);
   is_last_ = true;
+  poll_.heads().clear();
   for (const FeedCursor::Part& part : until_->parts) poll_.heads()[part.place.stream] = part.place;
 }
 
+void FeedReading::OpenGoal() {
+  auto on_opened = [this](Status status, std::string_view text) {
+    if (!status.ok()) return Fail(status);
+    FeedCursor goal;
+    if (const Status validity = goal.Parse(text); !validity.ok()) return Fail(validity);
+    cursor_.goal = text;
+    goal_ = Goal::kFresh;
+    ReadUntil(std::move(goal));
+    BeginRound();
+  };
+  const Bounds interval = cursor_.interval();
+  reads_.Add<FeedOpening>(interval, 0, share_.Another(SizeOf(interval)), on_opened).Start();
+}
+
 void FeedReading::Start() {
-  if (!until_) return poll_.Start(FeedPoll::Purpose::kLook);
+  if (!until_) return is_in_batch() ? OpenGoal() : poll_.Start(FeedPoll::Purpose::kLook);
   reads_.loop().Post(lifetime_.Guard([this] {
     CheckRights();
     BeginRound();
@@ -59,9 +84,14 @@ void FeedReading::CheckRights() {
              }));
 }
 
+bool FeedReading::IsTimeUp() const {
+  const Instant now = reads_.loop().now();
+  return now >= deadline_ || (has_moved_ && now >= began_ + kMovedCursorWaitMax);
+}
+
 void FeedReading::PollAgain() {
   const Instant now = reads_.loop().now();
-  is_last_ = now >= deadline_ || (has_moved_ && now >= began_ + kMovedCursorWaitMax);
+  is_last_ = IsTimeUp();
   const bool confirms = is_last_ || now >= confirmed_at_ + kConfirmationPeriod;
   if (confirms) confirmed_at_ = now;
   poll_.Start(confirms ? FeedPoll::Purpose::kConfirm : FeedPoll::Purpose::kLook);
@@ -129,10 +159,11 @@ void FeedReading::BeginRound() {
 }
 
 void FeedReading::AskMore() {
+  const size_t free_size = RoomBelow(kPageSize, size_);
   const size_t room = std::min(
-      kPageSize - size_, std::min<size_t>(limit_ - changes_.size(), kPageSize) * kChangeSizeGuess);
+      free_size, std::min(RoomBelow(limit_, changes_.size()), kPageSize) * kChangeSizeGuess);
   while (awaited_size_ < room && calls_.size() - taken_count_ < kCallCountMax) {
-    const size_t size_max = std::min(kPageSize - size_ - awaited_size_, ReadFeed::kSizeMax);
+    const size_t size_max = std::min(free_size - awaited_size_, ReadFeed::kSizeMax);
     if (calls_.size() == 1 && busiest_ && busiest_ != calls_.front().part) {
       Ask(*busiest_, size_max);
     } else if (!unfinished_.empty()) {
@@ -157,8 +188,10 @@ void FeedReading::Ask(size_t part, size_t size_max, std::optional<size_t> turn) 
   const size_t size = std::max<size_t>(std::min(size_max, head - asked.place.position), 1);
   calls_.push_back({part, size, turn});
   awaited_size_ += size;
-  const uint64_t count = std::min(limit_ - changes_.size(), ReadFeed::kSizeMax / sizeof(Change));
-  const ReadFeed request{asked.keys, asked.place, asked.since, head, count, size, UntilOf(asked)};
+  const uint64_t count =
+      std::min(RoomBelow(limit_, changes_.size()), ReadFeed::kSizeMax / sizeof(Change));
+  const ReadFeed request{asked.keys,     asked.place,     asked.since,           head, count, size,
+                         UntilOf(asked), {is_in_batch()}, /*wants_times=*/{true}};
   const bool may_be_past = request.until && request.until->stream != asked.place.stream &&
                            !reads_.feed_order().Leads(asked.place, *request.until);
   may_be_past ? Scout(calls_.back(), request, asked.place) : Send(calls_.back(), request);
@@ -176,7 +209,8 @@ void FeedReading::Scout(Call& call, const ReadFeed& request, const wire::FeedPla
                       .since = request.since,
                       .count_wanted = ReadFeed::kSizeMax,
                       .size_wanted = ReadFeed::kSizeMax,
-                      .until = request.until};
+                      .until = request.until,
+                      .passes_links = {true}};
   auto on_step = [this, &call, request, passed = std::move(passed)](const auto& result,
                                                                     Link* /*link*/) {
     if (!result.ok()) return OnAnswer(call, result);
@@ -233,8 +267,12 @@ Status FeedReading::Take(const Call& call) {
   if (call.turn && (!cut || cut->offset() != part.place.offset())) served_count_ = *call.turn + 1;
   const wire::FeedPlace before = std::exchange(part.place, cut.value_or(reply.next));
   has_moved_ = has_moved_ || part.place != before;
-  is_full_ = cut || changes_.size() >= limit_ || size_ >= kPageSize;
+  is_full_ = cut || (!is_in_batch() && (changes_.size() >= limit_ || size_ >= kPageSize));
   if (cut) return {};
+  if (reply.at_link.value) {
+    is_at_link_ = true;
+    return {};
+  }
   if (reply.at_end && until_) return kPastUntil;
   if (!reply.at_end && BacklogOf(part) > 0) unfinished_.push_back(call.part);
   if (reply.split_stream != 0) {
@@ -261,8 +299,10 @@ bool FeedReading::AddChanges(std::string_view entries, const wire::FeedPlace& fr
       count_before = changes_.size();
     } else {
       changes_.back().ends_transaction = false;
+      entry.change.written_at_ms = changes_.back().written_at_ms;
     }
-    const Change& change = entry.change;
+    Change& change = entry.change;
+    change.ends_transaction = !is_in_batch();
     size_ += sizeof(Change) + change.key.size() + change.value.size() + change.end.size();
     if (count_before > 0 && (changes_.size() >= limit_ || size_ > kPageSize)) {
       changes_.resize(count_before);
@@ -275,15 +315,31 @@ bool FeedReading::AddChanges(std::string_view entries, const wire::FeedPlace& fr
 }
 
 void FeedReading::EndRound() {
-  if (changes_.empty() && !failure_.ok()) return Fail(failure_);
+  if (!failure_.ok() && (is_in_batch() ? !is_full_ : changes_.empty())) return Fail(failure_);
   const std::string next_key =
       cursor_.parts[(cursor_.next + served_count_) % part_count_].keys.start;
   cursor_.Tidy(next_key);
+  if (std::exchange(is_at_link_, false)) {
+    cursor_.goal.emplace();
+    is_last_ = until_ && changes_.empty();
+    if (changes_.empty()) return until_ ? BeginRound() : OpenGoal();
+  } else if (is_in_batch() && !is_full_) {
+    EndBatch();
+  }
   if (!changes_.empty() || is_last_) {
     return End({}, {cursor_.Text(), changes_, is_last_ && !is_full_ && failure_.ok()});
   }
   const Instant now = reads_.loop().now();
   pause_.At(std::min(deadline_, now + std::clamp((now - began_) / 4, kPauseMin, kPauseMax)));
+}
+
+// It has no changes if its transactions were aborted, or only read these keys.
+void FeedReading::EndBatch() {
+  cursor_.goal.reset();
+  if (!changes_.empty()) changes_.back().ends_transaction = true;
+  if (goal_ == Goal::kOfCaller) return;
+  until_.reset();
+  is_last_ = goal_ == Goal::kFresh && (!changes_.empty() || IsTimeUp());
 }
 
 void FeedReading::Fail(Status status) { End(status, {}); }

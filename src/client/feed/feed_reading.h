@@ -13,9 +13,16 @@ namespace weir::client {
 //
 // A deposed owner may name old heads. So before it gives an empty page, it makes a last round in
 // which the owners are confirmed.
+//
+// A transaction across groups has changes in several streams, and others lie between them. So a
+// page stops before one, and the cursor enters a batch. That goes on, perhaps for many pages, up to
+// a goal at which all streams stood at one instant. Only its last change ends a transaction. So
+// that there is one to say so, a page leaves a batch unfinished only if it has seen a further
+// change.
 class FeedReading final : public Reads::Job {
  public:
-  // Requires a limit above 0, and that `until` covers the cursor's interval.
+  // Requires a limit above 0, and that `until` covers the cursor's interval. It is the read's own,
+  // or else the cursor's goal.
   FeedReading(Reads& reads, FeedCursor cursor, std::optional<FeedCursor> until,
               const FeedRead& read, Allowance::Share share, FeedCallback done);
 
@@ -32,12 +39,19 @@ class FeedReading final : public Reads::Job {
     Buffer bytes;  // The encoded reply, or why there is none.
   };
 
+  // Where `until_` came from.
+  enum class Goal : uint8_t { kOfCursor, kOfCaller, kFresh };
+
+  bool is_in_batch() const { return cursor_.goal.has_value(); }
+  void OpenGoal();
+  void ReadUntil(FeedCursor until);
   Position HeadOf(const FeedCursor::Part& part) const;
   std::optional<wire::FeedPlace> UntilOf(const FeedCursor::Part& part) const;
   uint64_t BacklogOf(const FeedCursor::Part& part) const;
   void ForgetDoubtfulHeads();
   // Stands in for the poll, which a read with `until` does not need otherwise.
   void CheckRights();
+  bool IsTimeUp() const;
   void PollAgain();
   void BeginRound();
   void AskMore();
@@ -53,12 +67,14 @@ class FeedReading final : public Reads::Job {
   bool AddChanges(std::string_view entries, const wire::FeedPlace& from,
                   std::optional<wire::FeedPlace>& cut);
   void EndRound();
+  void EndBatch();
   void Fail(Status status);
   void End(Status status, const FeedPage& page);
 
   Reads& reads_;
   FeedCursor cursor_;
-  const std::optional<FeedCursor> until_;
+  std::optional<FeedCursor> until_;
+  Goal goal_;
   const uint64_t limit_;
   const Instant began_;
   const Instant deadline_;
@@ -80,6 +96,7 @@ class FeedReading final : public Reads::Job {
   size_t awaited_size_ = 0;
   std::deque<size_t> unfinished_;  // Parts that need another call.
   Status failure_;
+  bool is_at_link_ = false;  // Some part is.
 
   std::vector<Change> changes_;  // They point into the calls.
   size_t size_ = 0;

@@ -6,10 +6,12 @@ namespace weir::client {
 namespace {
 
 constexpr Duration kPatience = 3s;
-// Batches are closer together than this, so a longer gap was the program's own pause.
+// Batches are usually closer together than this, so a longer gap was the program's own pause.
 constexpr Duration kGapMax = 100ms;
 // A longer batch was this thread's own stall, and owners have long thawed.
 constexpr Duration kLengthMax = 16ms;
+// A drain takes commits, and the transactions that it has held back need as long again.
+constexpr Duration kDrainedLengthMax = 128ms;
 // In lengths of a batch.
 constexpr int kPeriod = 4;
 constexpr int kCalm = 16;
@@ -27,7 +29,7 @@ void FreezeGate::Enter(size_t range_count, Admit admit) {
 void FreezeGate::Leave() {
   if (--inside_count_ > 0) return;
   ended_ = loop_.now();
-  began_ = std::max(began_, ended_ - kLengthMax);
+  began_ = std::max(began_, ended_ - (NeedsDrain() ? kDrainedLengthMax : kLengthMax));
   usual_length_ += (ended_ - began_ - usual_length_) / 8;
   if (!waiters_.empty()) Schedule();
 }

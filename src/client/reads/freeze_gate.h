@@ -23,6 +23,13 @@ class FreezeGate {
   // The releases are on their way.
   void Leave();
 
+  // A drain costs a round trip, so snapshots begin with one only while they keep meeting locks.
+  void NoteLocks() { drains_until_ = loop_.now() + 10s; }
+  bool NeedsDrain() const { return loop_.now() < drains_until_; }
+  // Of the last that ended in time.
+  Duration drain_time() const { return drain_time_; }
+  void NoteDrainTime(Duration time) { drain_time_ = time; }
+
  private:
   struct Waiter {
     size_t range_count;
@@ -43,6 +50,8 @@ class FreezeGate {
   Instant began_;
   Instant ended_;
   Duration usual_length_{};
+  Instant drains_until_ = Instant::min();
+  Duration drain_time_{};
   io::Timer timer_;
 };
 

@@ -52,8 +52,11 @@ class Reads {
     return sizeof(Asked<Request, Callback>) <= kRoomSize;
   }
 
-  // Whose read is being started. A job must keep it, as it changes between the job's calls.
-  wire::ReadingParty party() const { return {dispatcher_.party()}; }
+  // Whose read is being started. A job must keep it, as it changes between the job's calls. A
+  // program's reads must count against late writes and wait for locks, whatever number it gives.
+  wire::ReadingParty party() const {
+    return {dispatcher_.party() == wire::kBystander ? 0 : dispatcher_.party()};
+  }
   io::Loop& loop() { return loop_; }
   Locator& locator() { return dispatcher_.locator(); }
   FreezeGate& freeze_gate() { return freeze_gate_; }
@@ -104,8 +107,8 @@ class Reads {
       waits_for_bulk_ = true;
       if constexpr (requires { request_.freeze; }) {
         // Other ranges' writes are being held meanwhile.
-        if (request_.freeze) patience_ = {10ms, 500ms};
-        waits_for_bulk_ = !request_.freeze;
+        waits_for_bulk_ = !request_.freeze && !request_.drains();
+        if (!waits_for_bulk_) patience_ = {10ms, 500ms};
       }
     }
 
@@ -155,7 +158,7 @@ class Reads {
 
     void OnResult(Link& link, const Result& result) {
       Dispatcher& dispatcher = reads_.dispatcher_;
-      if (!result.ok() && !IsFinal(result.code) && !LostPosition(result.code)) {
+      if (!result.ok() && !IsFinal(result.code) && !LostPosition(result.code) && !MetLock(result)) {
         return dispatcher.Retry(*this, result.code, result.detail);
       }
       dispatcher.Finish(*this);
@@ -179,6 +182,11 @@ class Reads {
         if (request_.snapshot != 0) return true;
       }
       if constexpr (requires { request_.at; }) return request_.at != wire::kLatest;
+      return false;
+    }
+
+    bool MetLock(const Result& result) const {
+      if constexpr (requires { request_.freeze; }) return result.detail == wire::Hold::kLocked;
       return false;
     }
 

@@ -13,6 +13,8 @@ constexpr int kFailureCountMax = 12;
 // A first freeze that meets a move or a slow owner lets go early.
 constexpr Duration kFirstFreezeMax = 5ms;
 constexpr Duration kFreezeTimePerRange = 5us;
+// A drain takes a call between owners and up to two commits.
+constexpr Duration kDrainLengthMin = 40ms;
 // A split that the routes did not show costs another round, during which writes stay held.
 constexpr int kFreezeRoundsMax = 3;
 constexpr size_t kUnroutedKeysPerRound = 64;
@@ -135,6 +137,7 @@ void Snapshot::Advance() {
     if (phase_ == Phase::kFreeze && ++round_count_ > kFreezeRoundsMax) Retake();
     return;
   }
+  if (phase_ == Phase::kDrain) return Freeze();
   if (phase_ == Phase::kFreeze) return ReleaseAll();
   if (phase_ == Phase::kWatch) return Succeed();
   if (range_count > 1) return scope_.watch ? Begin(Phase::kWatch) : AwaitFreeze(range_count);
@@ -146,17 +149,27 @@ void Snapshot::Advance() {
 void Snapshot::AwaitFreeze(size_t range_count) {
   const Duration first = kFirstFreezeMax + kFreezeTimePerRange * static_cast<int64_t>(range_count);
   // A later freeze follows kConfirm, which has just shown how long the owners take to answer.
-  const Duration limit = failure_count_ == 0
-                             ? std::min(first, wire::Hold::kDelayMax)
-                             : std::clamp(2 * (reads_.loop().now() - began_), wire::Hold::kDelayMax,
-                                          wire::Hold::kLengthMax);
+  freeze_limit_ = failure_count_ == 0 ? std::min(first, wire::Hold::kDelayMax)
+                                      : std::clamp(2 * (reads_.loop().now() - began_),
+                                                   wire::Hold::kDelayMax, wire::Hold::kLengthMax);
   phase_ = Phase::kWait;
   by_lane_ = scope_.by_lane;
-  reads_.freeze_gate().Enter(range_count, [this, limit](bool admitted) {
+  reads_.freeze_gate().Enter(range_count, [this](bool admitted) {
     if (!admitted) return Fail({Status::Code::kBusy, "too many reads across ranges are waiting"});
-    timer_.After(limit);
-    Begin(Phase::kFreeze);
+    if (!reads_.freeze_gate().NeedsDrain()) return Freeze();
+    const Duration length =
+        std::clamp(std::max(freeze_limit_, 2 * reads_.freeze_gate().drain_time()), kDrainLengthMin,
+                   wire::Hold::kLengthMax);
+    drain_ = {reads_.loop().Random() | 1, static_cast<uint32_t>(length / 1ms)};
+    timer_.After(length);
+    Begin(Phase::kDrain);
   });
+}
+
+void Snapshot::Freeze() {
+  if (phase_ == Phase::kDrain) reads_.freeze_gate().NoteDrainTime(reads_.loop().now() - began_);
+  timer_.After(freeze_limit_);
+  Begin(Phase::kFreeze);
 }
 
 // Goes through the scope range by range, and returns how many it met. Those that have answered in
@@ -216,13 +229,15 @@ void Snapshot::Hold(const std::string& key) {
   if (by_lane_) return HoldLane(key);
   const bool watch = phase_ == Phase::kWatch;
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(key,
-             wire::Hold{.freeze = freeze,
-                        .watch = watch,
-                        .stop = stop_,
-                        .party = scope_.party,
-                        .keys = {watch ? Bounds() : scope_.interval}},
+  wire::Hold hold{.freeze = freeze,
+                  .watch = watch,
+                  .stop = phase_ == Phase::kDrain ? wire::TimeStop() : stop_,
+                  .party = scope_.party,
+                  .drain = {drain_}};
+  if (!watch) NameKeys(key, hold);
+  reads_.Ask(key, hold,
              [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
+              keys = scope_.keys.empty() ? Bounds() : hold.keys.value,
               freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
                  const wire::Release release{result.reply.route.range.id, result.reply.hold};
@@ -230,47 +245,69 @@ void Snapshot::Hold(const std::string& key) {
                  if (attempt.expired()) return ReleaseUnheard(*link, release);
                  held_.push_back({link, release});
                }
-               if (!attempt.expired()) OnHeld(key, result);
+               if (!attempt.expired()) OnHeld(key, keys, result);
              });
 }
 
-void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>& result) {
-  if (result.code == rpc::Code::kRetry && phase_ == Phase::kFreeze) return Retake();
-  if (!result.ok()) return Fail(ToStatus(result.code, result.detail));
-  const Bounds& bounds = result.reply.route.range.bounds;
-  if (!bounds.Contains(key)) return Retake();
-  reads_.locator().Confirm(key, result.reply.route);
-  Hear({bounds, result.reply.at, result.reply.times});
+// As few as it can, since the owner waits for their locks. `key` is the first in its range.
+void Snapshot::NameKeys(const std::string& key, wire::Hold& hold) const {
+  hold.keys = {scope_.interval};
+  const RouteMap::Entry route = reads_.locator().routes().Find(key);
+  if (scope_.keys.empty() || route == nullptr) return;
+  const auto first = std::ranges::lower_bound(scope_.keys, std::string_view(key));
+  const auto end = std::partition_point(first, scope_.keys.end(), [&](std::string_view other) {
+    return route->range.bounds.Contains(other);
+  });
+  hold.keys = {{key, std::string(*std::prev(end)) + '\0'}};
+  if (std::cmp_greater(end - first, wire::Hold::kListedCountMax)) return;
+  for (const std::string_view listed : std::span(first, end)) hold.listed.value += Encoded(listed);
+}
+
+template <class Reply>
+bool Snapshot::Accept(std::string_view key, const rpc::Result<Reply>& result) {
+  if (result.ok() ? result.reply.met_locks.value : result.detail == wire::Hold::kLocked)
+    reads_.freeze_gate().NoteLocks();
+  if (result.ok() && result.reply.route.range.bounds.Contains(key)) {
+    reads_.locator().Confirm(key, result.reply.route);
+    return true;
+  }
+  const bool may_pass = result.ok() || (result.code == rpc::Code::kRetry && is_inside_gate());
+  may_pass ? Retake() : Fail(ToStatus(result.code, result.detail));
+  return false;
+}
+
+void Snapshot::OnHeld(std::string_view key, const Bounds& keys,
+                      const rpc::Result<wire::Hold::Reply>& result) {
+  if (!Accept(key, result)) return;
+  Hear({result.reply.route.range.bounds.Intersect(keys), result.reply.at, result.reply.times});
   if (--unanswered_count_ == 0) Advance();
 }
 
 void Snapshot::HoldLane(const std::string& key) {
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(
-      key,
-      wire::HoldLane{
-          .interval = scope_.interval, .freeze = freeze, .stop = stop_, .party = scope_.party},
-      [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key, freeze](
-          const auto& result, Link* link) {
-        if (freeze && result.ok()) {
-          const wire::Release release{.hold = result.reply.hold};
-          if (taking.expired()) return ReleaseUnheard(*link, release);
-          if (attempt.expired()) return ReleaseUnused({link, release}, asked);
-          held_.push_back({link, release});
-        }
-        if (!attempt.expired()) OnLaneHeld(key, result);
-      });
+  reads_.Ask(key,
+             wire::HoldLane{.interval = scope_.interval,
+                            .freeze = freeze,
+                            .stop = phase_ == Phase::kDrain ? wire::TimeStop() : stop_,
+                            .party = scope_.party,
+                            .drain = {drain_}},
+             [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
+              freeze](const auto& result, Link* link) {
+               if (freeze && result.ok()) {
+                 const wire::Release release{.hold = result.reply.hold};
+                 if (taking.expired()) return ReleaseUnheard(*link, release);
+                 if (attempt.expired()) return ReleaseUnused({link, release}, asked);
+                 held_.push_back({link, release});
+               }
+               if (!attempt.expired()) OnLaneHeld(key, result);
+             });
 }
 
 // Positions come only with the releases, so that no work for each range is done while writes wait.
 void Snapshot::OnLaneHeld(std::string_view key, const rpc::Result<wire::HoldLane::Reply>& result) {
-  if (result.code == rpc::Code::kRetry && phase_ == Phase::kFreeze) return Retake();
-  if (!result.ok()) return Fail(ToStatus(result.code, result.detail));
-  const Bounds& bounds = result.reply.route.range.bounds;
-  if (!bounds.Contains(key)) return Retake();
+  if (!Accept(key, result)) return;
   Locator& locator = reads_.locator();
-  locator.Confirm(key, result.reply.route);
-  if (phase_ != Phase::kFreeze) Hear({bounds});
+  if (!is_inside_gate()) Hear({result.reply.route.range.bounds});
   for (const Route& route : result.reply.others) {
     const std::string& start = route.range.bounds.start;
     // The lane may have lost the range unawares.
@@ -279,7 +316,8 @@ void Snapshot::OnLaneHeld(std::string_view key, const rpc::Result<wire::HoldLane
     locator.Confirm(start, route);
     if (FindHeard(start) == nullptr) heard_.emplace(start, Part{route.range.bounds});
   }
-  if (--unanswered_count_ == 0) phase_ == Phase::kFreeze ? ReleaseAll() : Advance();
+  if (--unanswered_count_ > 0) return;
+  phase_ == Phase::kDrain ? Freeze() : phase_ == Phase::kFreeze ? ReleaseAll() : Advance();
 }
 
 void Snapshot::Hear(const Part& part) {
@@ -311,6 +349,7 @@ void Snapshot::ReleaseUnused(const Held& held, Instant asked) {
 void Snapshot::ReleaseAll() {
   reads_.freeze_gate().Leave();
   phase_ = Phase::kRelease;
+  drain_ = {};
   timer_.After(kReleaseWait);
   unanswered_count_ = held_.size();
   for (const Held& held : std::exchange(held_, {})) {
@@ -348,7 +387,9 @@ void Snapshot::Succeed() {
 
 // Holds that are still to be answered are released as their answers come.
 void Snapshot::Abort() {
-  if (std::exchange(phase_, Phase::kPause) == Phase::kFreeze) reads_.freeze_gate().Leave();
+  if (is_inside_gate()) reads_.freeze_gate().Leave();
+  phase_ = Phase::kPause;
+  drain_ = {};
   timer_.Cancel();
   attempt_.Renew();
   unanswered_count_ = 0;

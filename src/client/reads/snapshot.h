@@ -16,7 +16,8 @@ inline constexpr Status kClocksApart{
 // Finds positions at which several ranges stood at one instant, and keeps them readable.
 // See wire::Hold for why they did. If their keys have not expired by one time, it starts again with
 // a wire::TimeStop. So it does after any failure if keys are expiring, as a freeze without a stop
-// waits for a commit there, which may take longer than the other ranges stay frozen.
+// waits for a commit there, which may take longer than the other ranges stay frozen. Where
+// transactions across groups are busy, a wire::Drain comes just before the freeze.
 class Snapshot {
  public:
   class Reader {
@@ -74,6 +75,7 @@ class Snapshot {
     kConfirm,  // Asks every range, without freezing it.
     kWatch,
     kWait,  // At the gate.
+    kDrain,
     kFreeze,
     kRelease,
     kRead,
@@ -88,11 +90,18 @@ class Snapshot {
   void Begin(Phase phase);
   void Advance();
   void AwaitFreeze(size_t range_count);
+  void Freeze();
+  bool is_inside_gate() const { return phase_ == Phase::kDrain || phase_ == Phase::kFreeze; }
   size_t Walk();
   bool MovePast(const Bounds& range, Bounds& rest) const;
   const Part* FindHeard(std::string_view key) const;
   void Hold(const std::string& key);
-  void OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>& result);
+  void NameKeys(const std::string& key, wire::Hold& hold) const;
+  // False if the attempt has ended.
+  template <class Reply>
+  bool Accept(std::string_view key, const rpc::Result<Reply>& result);
+  void OnHeld(std::string_view key, const Bounds& keys,
+              const rpc::Result<wire::Hold::Reply>& result);
   void HoldLane(const std::string& key);
   void OnLaneHeld(std::string_view key, const rpc::Result<wire::HoldLane::Reply>& result);
   void Hear(const Part& part);
@@ -122,6 +131,8 @@ class Snapshot {
   wire::ExpiryTimes times_;       // That all have in common which were heard in this phase.
   wire::ExpiryTimes true_times_;  // The same, if none is excused.
   std::optional<Instant> awaits_clocks_since_;
+  wire::Drain drain_;  // While it is inside the gate.
+  Duration freeze_limit_{};
   wire::TimeStop stop_;
   int stop_count_ = 0;
   Instant stop_reached_at_;  // About when `stop_.reached` was the time.

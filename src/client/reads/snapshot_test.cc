@@ -437,5 +437,80 @@ TEST_F(SnapshotTest, NoReadSeesALaterLinkOfAChainWithoutAnEarlierOne) {
   EXPECT_GT(link_count, 1000);
 }
 
+// Its ranges always have locks, unless they have just been drained.
+struct LockedRanges : SnapshotTest {
+  LockedRanges() {
+    WarmRoutes();
+    script = [this](const Call& call) {
+      if (call.type != kHold && call.type != kHoldLane) return call.Serve();
+      if (call.freeze && !drained.contains({call.node, call.drain})) {
+        ++refusal_count;
+        return call.Fail(Code::kRetry, wire::Hold::kLocked);
+      }
+      if (call.freeze) return call.Serve();
+      if (call.drain == 0) return After(drain_time, [call] { call.Serve(); });
+      drain_count += call.key == "10" ? 1 : 0;
+      EXPECT_FALSE(IsHeld("00") || IsHeld("10") || IsHeld("20"));
+      After(call.node == "b" ? drain_time : 0ms, [this, call] {
+        drained.emplace(call.node, call.drain);
+        call.Serve();
+      });
+    };
+  }
+
+  std::set<std::pair<std::string, uint64_t>> drained;
+  Duration drain_time = 10ms;
+  int refusal_count = 0;
+  int drain_count = 0;  // Of scans.
+};
+
+TEST_F(LockedRanges, AreDrainedBeforeAnyIsFrozenOnceAFreezeHasMetALock) {
+  ExpectScan({});
+  EXPECT_EQ(std::exchange(refusal_count, 0), 10);
+  ExpectScan({});
+  EXPECT_EQ(Await(Open({"0", "a"})), kOk);
+  EXPECT_EQ(refusal_count, 0);
+}
+
+TEST_F(LockedRanges, ThatAreSlowToDrainAreLeftToTransactionsForMostOfTheTime) {
+  drain_time = 60ms;
+  for (int i = 0; i < 20; ++i) ExpectScan({});
+  drain_count = 0;
+  const Instant start = loop.now();
+  for (int i = 0; i < 10; ++i) ExpectScan({});
+  EXPECT_EQ(drain_count, 10);
+  EXPECT_GT(loop.now() - start, 3 * drain_count * drain_time);
+}
+
+TEST_F(LockedRanges, AreNoLongerDrainedOnceTheLocksHaveLongBeenGone) {
+  ExpectScan({});
+  script = [](const Call& call) { call.Serve(); };
+  loop.RunFor(11s);
+  script = [](const Call& call) {
+    EXPECT_EQ(call.drain, 0);
+    call.Serve();
+  };
+  ExpectScan({});
+}
+
+TEST_F(LockedRanges, GiveBusyIfADrainNeverEnds) {
+  drain_time = 1h;
+  EXPECT_EQ(Await(Scan({})), kBusy);
+  EXPECT_EQ(freeze_count, 0);
+  drain_time = 0ms;
+  ExpectScan({});
+}
+
+TEST_F(SnapshotTest, AMultiGetWaitsOnlyForTheLocksOfItsOwnKeys) {
+  WarmRoutes();
+  std::string listed;
+  Next(kHold, 1, [&](const Call& call) {
+    listed = call.listed;
+    call.Serve();
+  });
+  EXPECT_EQ(Await(MultiGet({"28", "21"})), kOk);
+  EXPECT_EQ(listed, Encoded(std::string_view("21")) + Encoded(std::string_view("28")));
+}
+
 }  // namespace
 }  // namespace weir::client::test

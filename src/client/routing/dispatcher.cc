@@ -13,6 +13,8 @@ namespace {
 
 using rpc::Code;
 
+// An owner holds a call for so long while it waits for its replicas.
+constexpr Duration kAliveTime = 2s;
 constexpr Duration kTick = 4ms;
 // So many calls take their cache misses side by side as they begin.
 constexpr size_t kFreshCountMax = 16;
@@ -37,11 +39,28 @@ constexpr Duration kAdvanceGapMax = 1s;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
 
-Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
+struct Retries : Counter {
+  explicit Retries(std::string_view reason) noexcept
+      : Counter("weir_client_retries_total", "Attempts that failed and were to be sent again.",
+                {"reason", reason}) {}
+};
+
+Retries retries_for_route("route");
+Retries retries_for_load("busy");
+Retries retries_for_order("order");
+Retries retries_for_silence("unanswered");
+Retries retries_for_owner("put_off");
 Counter shed("weir_client_shed_total",
              "Calls refused unsent, because their owner or the way there was overloaded.");
 Counter reviewed("weir_client_reviewed_calls_total",
                  "Looks at calls that waited to be sent, or whose owner was silent.");
+
+Counter& RetriesFor(Code code) {
+  if (code == Code::kElsewhere) return retries_for_route;
+  if (code == Code::kBusy || code == Code::kOverloaded) return retries_for_load;
+  if (code == Code::kOutOfOrder || code == Code::kStaleNumber) return retries_for_order;
+  return code == Code::kUncertain || !rpc::IsReply(code) ? retries_for_silence : retries_for_owner;
+}
 
 }  // namespace
 
@@ -52,7 +71,7 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Sh
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }),
       held_timer_(loop, [this] { SendHeld(); }),
-      close_all_(loop, [this] { CloseAll(); }) {}
+      close_all_(loop, [this] { CloseAll(); }, io::Deferred::Runs::kLast) {}
 
 bool Dispatcher::ShedsUnderOverload(std::string_view key) {
   const Target target = locator_.QuickTarget(key);
@@ -112,10 +131,15 @@ Duration Dispatcher::AttentiveTime() const {
 }
 
 void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view detail) {
-  retries.Add();
+  RetriesFor(code).Add();
   if (code == Code::kElsewhere) locator_.Refused(pending_call.key_, *pending_call.link_, detail);
   if (code == Code::kLost || code == Code::kUncertain) pending_call.OnUncertain();
   if (code == Code::kBusy) pending_call.link_->line().OnBusy();
+  if (code == Code::kRetry && !detail.empty()) {
+    pending_call.put_off_for_ = std::make_unique<std::string>(detail);
+  } else if (code == Code::kElsewhere || !rpc::IsReply(code)) {
+    pending_call.put_off_for_ = nullptr;
+  }
   const bool at_once =
       pending_call.failure_count_ == 0 && code != Code::kRetry && code != Code::kBusy;
   if (pending_call.failure_count_ < UINT8_MAX) ++pending_call.failure_count_;
@@ -192,7 +216,7 @@ void Dispatcher::Review() {
 // Abandons the attempts that are out of patience, or that a suspect lane has lost to another.
 void Dispatcher::Review(InFlight& lane) {
   const bool suspect = lane.count > 0 && lane.link.suspect();
-  if (!suspect && clock_ < lane.expiry) return;
+  if (clock_ < lane.expiry && !(suspect && HasLostAnyFlow(lane))) return;
   reviewed_count_ += lane.count;
   lane.expiry = Duration::max();
   const bool is_arriving =
@@ -209,6 +233,33 @@ void Dispatcher::Review(InFlight& lane) {
   }
 }
 
+// A lane that is merely behind is often suspect, and has very many calls. One of each flow will do.
+bool Dispatcher::HasLostAnyFlow(InFlight& lane) {
+  Flows::Set seen;
+  size_t unseen_count = lane.flows.count();
+  for (std::list<Frame>* frames : {&lane.sent, &lane.held}) {
+    for (const Frame& frame : *frames) {
+      for (PendingCall* pending_call : frame.calls) {
+        if (pending_call == nullptr) continue;
+        ++reviewed_count_;
+        if (seen[pending_call->flow_]) continue;
+        seen[pending_call->flow_] = true;
+        if (HasOtherOwner(*pending_call)) return true;
+        if (--unseen_count == 0) return false;
+      }
+    }
+  }
+  return false;
+}
+
+// Than the lane that has its attempt. If none is known, one is searched for.
+bool Dispatcher::HasOtherOwner(PendingCall& pending_call) {
+  Path& path = locator_.PathOf(pending_call.key_);
+  if (path.open() && path.link() != pending_call.link_) return true;
+  locator_.Want(path, pending_call.key_);
+  return false;
+}
+
 void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_arriving) {
   if (pending_call.waits_for_bulk_ && is_arriving) {
     Duration& total = pending_call.patience_.total;
@@ -221,22 +272,24 @@ void Dispatcher::ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_
   }
   InFlight& lane = *pending_call.frame_->lane;
   lane.expiry = std::min(lane.expiry, expiry);
-  if (!suspect) return;
-  Path& path = locator_.PathOf(pending_call.key_);
-  path.link() == &lane.link || !path.open() ? locator_.Want(path, pending_call.key_)
-                                            : Abandon(pending_call);
+  if (suspect && HasOtherOwner(pending_call)) Abandon(pending_call);
 }
 
 void Dispatcher::Review(PendingCall& pending_call) {
+  const auto reason_or = [&](const std::string& otherwise) {
+    return pending_call.put_off_for_ ? *pending_call.put_off_for_ : otherwise;
+  };
   if (pending_call.unanswered_) {
-    return GiveUp(pending_call, Code::kRetry,
-                  fmt::format("{} did not answer", pending_call.link_->address()));
+    // An owner that has named its obstacle is probably still waiting for that.
+    const std::string silence = fmt::format("{} did not answer", pending_call.link_->address());
+    const bool is_alive = loop_.now() < pending_call.link_->caller().last_heard() + kAliveTime;
+    return GiveUp(pending_call, Code::kRetry, is_alive ? reason_or(silence) : silence);
   }
   const Duration age = clock_ - pending_call.started_;
   Path& path = locator_.PathOf(pending_call.key_);
   if (age >= pending_call.patience_.waiting) {
     if (path.open())
-      return GiveUp(pending_call, Code::kRetry, "the key's owner kept putting it off");
+      return GiveUp(pending_call, Code::kRetry, reason_or("the key's owner kept putting it off"));
     return GiveUp(pending_call, Code::kRetry,
                   fmt::format("found no owner for the key: {}", locator_.obstacle()));
   }

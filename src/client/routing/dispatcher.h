@@ -14,6 +14,7 @@
 #include "client/routing/send_queue.h"
 #include "common/base/prefetch.h"
 #include "protocol/wire/batches.h"
+#include "protocol/wire/intent_calls.h"
 #include "weir/types.h"
 
 namespace weir::client {
@@ -111,6 +112,8 @@ class Dispatcher {
   void Inquire(PendingCall& pending_call);
   void Review();
   void Review(InFlight& lane);
+  bool HasLostAnyFlow(InFlight& lane);
+  bool HasOtherOwner(PendingCall& pending_call);
   void ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_arriving);
   void Review(PendingCall& pending_call);
   void Wait(PendingCall& pending_call) {
@@ -150,7 +153,8 @@ class Dispatcher {
   std::vector<PendingCall*> fresh_;    // They have been started, and have yet to begin.
   std::vector<InFlight*> open_lanes_;  // All that have open frames.
   std::list<Frame> spare_frames_;
-  std::tuple<wire::ItemWriter<wire::WriteBatch::Item>, wire::ItemWriter<wire::GetBatch::Item>>
+  std::tuple<wire::ItemWriter<wire::WriteBatch::Item>, wire::ItemWriter<wire::GetBatch::Item>,
+             wire::ItemWriter<wire::IntentBatch::Item>>
       item_writers_;
   std::vector<wire::Answer> answers_;  // Of the reply at hand.
   // The calls with no attempt in flight, and their serials. They leave only in a review.

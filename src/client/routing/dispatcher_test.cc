@@ -30,6 +30,31 @@ TEST_F(DispatcherTest, CallsToALaneThatAnswersLateAreNotLookedAt) {
   EXPECT_EQ(ReviewedCount(), before);
 }
 
+TEST_F(DispatcherTest, OfTheCallsToASilentLaneOnlyAFewAreLookedAt) {
+  ASSERT_EQ(Await(Get("k")), kOk);
+  script = [](const Call& call) {
+    if (call.node != "a") call.Serve();
+  };
+  const uint64_t before = ReviewedCount();
+  for (int count = 0; count < 5000; ++count) Get("k");
+  loop.RunFor(200ms);
+  EXPECT_LT(ReviewedCount() - before, 1000);
+}
+
+TEST_F(DispatcherTest, ACallFindsItsNewOwnerBehindManyThatStayWithASilentLane) {
+  Split("m", "a");
+  ASSERT_EQ(Await(Get("a")), kOk);
+  ASSERT_EQ(Await(Get("z")), kOk);
+  script = [](const Call& call) {
+    if (call.node != "a") call.Serve();
+  };
+  for (int count = 0; count < 5000; ++count) Get("a");
+  const Answer& moved = Get("z");
+  Move("z", "b");
+  EXPECT_EQ(Await(moved), kOk);
+  EXPECT_LT(moved.wait, 50ms);
+}
+
 TEST_F(DispatcherTest, OneUnansweredCallAmongManyEndsWithItsPatience) {
   AnswerReadsAfter(5ms);
   ReadFor(500ms);

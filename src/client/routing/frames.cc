@@ -50,14 +50,18 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target,
   ++in_flight_count_;
   lane.expiry = std::min(lane.expiry, pending_call.started_ + pending_call.patience_.total);
 
+  Frame* const ahead = needs.before != nullptr ? needs.before->frame_ : nullptr;
+  // A write in doubt must keep its number, which would grow stale among the held ones.
+  const bool passes = needs.is_urgent && (ahead == nullptr || ahead->stage == Stage::kSent ||
+                                          !ahead->header.must_hold);
+  const auto must_hold = [&] { return !passes && MustHold(lane, pending_call.serial_, sheddable); };
   Frame::Header header{.kind = needs.size > kBatchedSizeMax ? Kind::kAlone : needs.kind,
                        .sheddable = sheddable,
-                       .must_hold = MustHold(lane, pending_call.serial_, sheddable),
+                       .must_hold = must_hold(),
                        .lease_period = needs.lease_period};
-  if (Frame* ahead = needs.before != nullptr ? needs.before->frame_ : nullptr;
-      ahead != nullptr && ahead->stage == Stage::kOpen && ahead->header != header) {
+  if (ahead != nullptr && ahead->stage == Stage::kOpen && ahead->header != header) {
     Close(*ahead);
-    header.must_hold = MustHold(lane, pending_call.serial_, sheddable);
+    header.must_hold = must_hold();
   }
   Frame& frame = FrameFor(lane, header);
   static_assert(wire::kBatchItemCountMax - 1 <= UINT8_MAX);

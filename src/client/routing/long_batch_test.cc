@@ -10,7 +10,9 @@ struct LongBatch : testing::TestWithParam<const char*>, TestCluster {
   static constexpr int kCount = 1600;
 
   LongBatch() {
-    EXPECT_EQ(Await(Put("k", "")), kOk);
+    Split("~", "b");
+    for (const char* key : {"k", "~"}) EXPECT_EQ(Await(Put(key, "")), kOk);
+    call_counts[kWrite] = 0;
     applied.clear();
     loop.request_bytes_per_10ms = 4000;
     script = [this](const Call& call) {
@@ -43,7 +45,7 @@ struct LongBatch : testing::TestWithParam<const char*>, TestCluster {
 
 TEST_P(LongBatch, IsSentOnce) {
   ExpectAllApplied();
-  EXPECT_EQ(call_counts[kWrite], 1 + kCount);
+  EXPECT_EQ(call_counts[kWrite], kCount);
 }
 
 TEST_P(LongBatch, OutlivesItsOwner) {
@@ -61,6 +63,18 @@ TEST_P(LongBatch, OutlivesAConnectionThatLostAnswers) {
   on_write = &Call::Serve;
   loop.Break("a");
   ExpectAllApplied();
+}
+
+TEST_P(LongBatch, HoldsUpNoWriteInDoubtThatComesToItsOwner) {
+  on_write = [](const Call& call) { call.key[0] == '~' ? call.ServeWithoutReply() : call.Serve(); };
+  const std::vector<const Answer*> later = {&Put("~{g}1", ""), &Put("~{g}2", ""), &Put("~3", "")};
+  loop.RunFor(500ms);
+  on_write = &Call::Serve;
+  Kill("b");
+  Move("~", "a");
+  ASSERT_TRUE(loop.RunUntil([&] { return router->idle(); }, 5min));
+  for (const Answer* answer : later) EXPECT_EQ(answer->code, kOk);
+  EXPECT_EQ(CountOf(kOk), kCount);
 }
 
 TEST_P(LongBatch, FollowsAMove) {

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <list>
+#include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,9 +15,9 @@ namespace weir::client {
 class PendingCall;
 struct InFlight;
 
-// Attempts that travel to a lane together: some writes, some lookups, or any one call alone.
+// Attempts that travel to a lane together: a batch of one kind, or any one call alone.
 struct Frame {
-  enum class Kind : uint32_t { kAlone, kWrites, kLookups };
+  enum class Kind : uint32_t { kAlone, kWrites, kLookups, kIntents };
   enum class Stage : uint8_t {
     kOpen,  // It takes more attempts, until it is full or the turn ends.
     kHeld,  // The connection has too much to send: see Dispatcher::MustHold().
@@ -66,6 +68,7 @@ class PendingCall {
     uint64_t lease_period = 0;
     size_t size = 0;                      // With its likely answer.
     const PendingCall* before = nullptr;  // Its attempt is to reach the lane first.
+    bool is_urgent = false;               // It cannot wait behind other keys' calls.
   };
 
   explicit PendingCall(Patience patience) : patience_(patience) {}
@@ -113,6 +116,7 @@ class PendingCall {
   Instant not_before_;
   Link* link_ = nullptr;  // Of the last attempt.
   Frame* frame_ = nullptr;
+  std::unique_ptr<std::string> put_off_for_;  // The last reason that the owner gave, if any.
 };
 
 }  // namespace weir::client

@@ -63,13 +63,14 @@ struct LateWrites : testing::Test, TestCluster {
 
   bool is_contended = true;
   bool has_contact = true;
+  std::vector<std::string> missed;
   Duration witness_lead{};
   Instant last_due;
   lease::LeasePeriods lease{loop, kLength, [this](Instant asked, auto /*urgency*/) {
                               if (!has_contact) return;
                               const uint64_t time = clock.Read() + witness_lead.count();
                               lease.OnReading("witness", {time, asked, asked});
-                              lease.OnContact({asked});
+                              lease.OnContact({.at = asked, .unreached = missed});
                             }};
   lease::Progress progress{kLength};
   lease::Origin origin{lease};
@@ -252,6 +253,23 @@ TEST_F(Loads, NorDoTheyForALongCommand) {
   EXPECT_EQ(data["k"], "first");
 }
 
+// A reservation would keep all other connections off a hot account.
+TEST_F(Loads, OnlyAWriteOfManyKeysInsists) {
+  BeginLoad();
+  std::vector<bool> insisted;
+  script = [&](const Call& call) {
+    if (call.type == kWrite) insisted.push_back(call.insists);
+    Judge(call);
+  };
+  for (const size_t count : {4, 100}) {
+    origin.birth = {loop.now(), lease.current()};
+    router->Transact(std::vector(count, Operation{Operation::Kind::kPut, "k", "v"}),
+                     [](Status /*status*/, auto /*outcomes*/) {});
+    loop.RunFor(10ms);
+  }
+  EXPECT_EQ(insisted, (std::vector{false, true}));
+}
+
 TEST_F(Loads, InputThatWaitedBehindThemIsBornAnewToo) {
   BeginLoad();
   KeepReplying();
@@ -285,6 +303,19 @@ TEST_F(Loads, NoneIsBornAnewAcrossASilence) {
   FallSilent(200ms);
   EXPECT_EQ(Await(answer), kBusy);
   EXPECT_EQ(data["k"], "first");
+}
+
+TEST_F(Loads, OneThatIsOldForItsRangeIsRefusedAtOnce) {
+  BeginLoad();
+  KeepReplying();
+  missed = {"m1", "m2"};
+  loop.RunFor(2 * kLength);
+  script = [](const Call& call) {
+    call.type == kWrite ? call.Fail(Code::kBusy, wire::Write::kOutOfTouch) : call.Serve();
+  };
+  const Instant sent = loop.now();
+  EXPECT_EQ(Await(Send("k", "old")), kBusy);
+  EXPECT_LT((loop.now() - sent) / 1ms, 100);
 }
 
 TEST_F(Loads, NorOnceItsOwnerWasMissed) {

@@ -1,5 +1,6 @@
 #include "client/writes/writes.h"
 
+#include "client/writes/spread.h"
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/base/hash.h"
@@ -17,6 +18,9 @@ constexpr Duration kProlongationMax = 20s;
 // If they all went again at once, overtaken writes could keep a slow link so full that each came
 // late again.
 constexpr size_t kResentSizeMax = 64 * kKiB;
+// A load's write of more steps has its keys reserved once it is overtaken, as some would always
+// seem to be in use. For smaller ones that would only let one connection at a time use a hot key.
+constexpr uint32_t kFewStepCount = 32;
 // A write gets a new number before it is sent, if it may and its own is older.
 constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
@@ -67,6 +71,10 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
         began_(writes.loop_.now()),
         barrier_(writes.BarrierFor(steps)) {
     may_shed_ = true;
+    if (steps.size() > 1 && wire::SpansGroups(steps)) {
+      EncodeAcrossGroups(steps);
+      return;
+    }
     char* const start = bytes_.Make(share_.size());
     char* end = start;
     for (const Operation& step : steps) end = wire::PutOperation(end, step);
@@ -115,6 +123,31 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   bool has_birth() const { return birth_.lease_period != lease::kNoLeasePeriod; }
   uint64_t chain() const { return group_ + branch_; }
 
+  bool awaits_turn() const { return number_ == 0; }
+
+  void EncodeAcrossGroups(std::span<const Operation> steps) {
+    spread_ = std::make_unique<Spread>();
+    const size_t room = Spread::RoomFor(steps);
+    char* end = spread_->steps = bytes_.Make(room + share_.size()) + room;
+    for (const Operation& step : steps) {
+      const char* const key = end + wire::KeyOffsetOf(step);
+      end = wire::PutOperation(end, step);
+      spread_->Add(step, {key, step.key.size()});
+    }
+    operations_ = {spread_->steps, end};
+  }
+
+  void SetHome(size_t index) {
+    key_ = spread_->keys[index];
+    Buffer step;
+    wire::EncodeOperation(step, {.key = key_});
+    char* const start = spread_->steps - step.size();
+    std::ranges::copy(step.view(), start);
+    operations_ = {start, step.size() + operations_.size()};
+    ++step_count_;
+    group_ = PartyInGroup(party_, spread_->groups[index]);
+  }
+
   // All that its neighbours use of it.
   void PrefetchLinks() const { PrefetchFromTo(&fate_, &group_); }
 
@@ -127,6 +160,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   bool Prepare(Link& link, Needs& needs) override {
     WEIR_CHECK(fate_ != Fate::kUnknown);
     WEIR_CHECK(timing_ != Timing::kResent);
+    if (awaits_turn() && !TakeTurn()) return false;
     const bool is_dated = TryToDate(link);
     if (!in_doubt() && outlook_ == Outlook::kFenced) return GiveUpSoon();
     if (!is_dated || (timing_ == Timing::kBornAnew && writes_.resent_size_ >= kResentSizeMax) ||
@@ -147,7 +181,21 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
       timing_ = Timing::kResent;
       writes_.resent_size_ += operations_.size();
     }
-    needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_};
+    needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_, in_doubt()};
+    return true;
+  }
+
+  bool TakeTurn() {
+    const Instant progress = writes_.turns_.ProgressOf(party_);
+    if (progress > began_ && patience_.waiting != 0ns) {
+      patience_ = {std::max(patience_.waiting, progress - began_ + kRefusedPatience),
+                   std::max(patience_.total, progress - began_ + kUncertainPatience)};
+    }
+    if (!writes_.turns_.TryToBegin(turn_)) {
+      Prolong();
+      return false;
+    }
+    writes_.Join(*this);
     return true;
   }
 
@@ -171,6 +219,13 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     birth_.at = progress_->Renewed(birth_.at);
     return lease_periods.Lasts(birth_.lease_period) &&
            writes_.loop_.now() < birth_.at + lease_periods.length();
+  }
+
+  // Until the lease has run out for the ranges that it misses, their nodes may yet return in time.
+  bool StaysOld() const {
+    return has_birth() &&
+           writes_.loop_.now() >=
+               writes_.origin_->lease_periods.ExceptionsOf(birth_.lease_period).expiry;
   }
 
   // True if it is to be sent again.
@@ -284,7 +339,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
             // The owner would log a refusal, after which it cannot be sent again.
             .in_doubt = in_doubt() && !IsPatient(),
             .withdrawn = withdrawn(),
-            .insists = is_long_ || (step_count_ > 1 && IsPatient())};
+            .insists = is_long_ || (step_count_ > kFewStepCount && IsPatient())};
   }
 
   void ForeseeAnswer() override {
@@ -299,8 +354,10 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     if (code != Code::kOk) return OnFailure(link, code, body);
     if (body == wire::kRefusedOutcomes) return EndAsRefused();
     if (body.empty() && step_count_ == 1) return EndAsLogged({}, {&kApplied, 1});
-    if (const auto status = wire::DecodeOutcomes(body, step_count_, writes_.outcomes_))
-      return EndAsLogged(*status, writes_.outcomes_);
+    if (const auto status = wire::DecodeOutcomes(body, step_count_, writes_.outcomes_)) {
+      const std::span<const Outcome> outcomes = writes_.outcomes_;
+      return EndAsLogged(*status, outcomes.subspan(spread_ && !outcomes.empty() ? 1 : 0));
+    }
     link.Note(Code::kLost);
     OnFailure(link, Code::kLost, {});
   }
@@ -312,6 +369,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
       outlook_ = Outlook::kDenied;
       denial_ = std::make_unique<std::string>(detail);
     }
+    if (code == Code::kBusy && detail == wire::Write::kOutOfTouch && StaysOld())
+      Raise(outlook_, Outlook::kHopeless);
     const bool is_late = code == Code::kBusy && detail == wire::Write::kOvertaken;
     // The lane may have another clock by now, or its last reading may have been slow.
     if (has_birth() && (is_late || code == Code::kRetry)) writes_.deadlines_->Probe(link);
@@ -372,6 +431,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void EndAsLogged(Status status, std::span<const Outcome> outcomes = {}) {
     writes_.dispatcher_.Finish(*this);
     Raise(fate_, Fate::kPassed);
+    if (turn_ != 0) writes_.turns_.NoteProgress(party_, writes_.loop_.now());
     End(status, outcomes);
   }
 
@@ -418,6 +478,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   Allowance::Share share_;
   Completion& completion_;
   uint64_t tag_;
+  Turns::Serial turn_ = 0;          // If it is in lines.
+  std::unique_ptr<Spread> spread_;  // If it has several groups.
   // Why an attempt was denied while an earlier one was in doubt.
   std::unique_ptr<std::string> denial_;
   KeptBytes<kInlineSize> bytes_;
@@ -463,6 +525,36 @@ void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Com
 }
 
 void Writes::Begin(Write& write) {
+  if ((write.spread_ == nullptr && turns_.empty()) || !LineUp(write) ||
+      turns_.TryToBegin(write.turn_)) {
+    Join(write);
+  }
+}
+
+bool Writes::LineUp(Write& write) {
+  const uint64_t party = write.party_;
+  if (write.spread_ == nullptr) {
+    if (turns_.LengthOf(party, write.group_) == 0) return false;
+    turns_.Add(write.turn_ = ++turn_count_, party, {&write.group_, 1}, write.group_);
+    return true;
+  }
+  write.SetHome(write.spread_->ChooseHome(turns_, party));
+  turns_.Add(write.turn_ = ++turn_count_, party, write.spread_->groups, write.group_);
+  for (const uint64_t group : write.spread_->groups) FollowChainsOf(group, write);
+  return true;
+}
+
+// Whichever party their writes are of, as a search for its own could take long.
+void Writes::FollowChainsOf(uint64_t group, const Write& write) {
+  const auto fork = forks_.find(group);
+  const Fork::Branch newest = fork == forks_.end() ? 0 : fork->second.newest_branch();
+  for (uint64_t branch = 0; branch <= newest; ++branch) {
+    if (const auto end = chain_ends_.find(group + branch); end != chain_ends_.end())
+      turns_.Follow(write.turn_, end->second->issue_);
+  }
+}
+
+void Writes::Join(Write& write) {
   // After a burst the table would stay too sparse for the cache.
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
     chain_ends_.rehash(0);
@@ -514,6 +606,10 @@ void Writes::LeaveFork(const Write& write) {
 void Writes::NoteUnknown(const Write& write) {
   ++unknown_count_;
   last_unknown_ = std::max(last_unknown_, write.number_);
+  if (write.spread_ != nullptr) {
+    for (const uint64_t group : write.spread_->groups)
+      last_unknown_in_group_[group] = std::max(last_unknown_in_group_[group], write.number_);
+  }
   std::vector<Operation> steps;
   if (write.step_count_ > 1 || !wire::DecodeOperations(write.operations_, steps) ||
       steps.front().kind != Operation::Kind::kEraseRange) {
@@ -530,9 +626,14 @@ void Writes::NoteUnknown(const Write& write) {
 
 uint64_t Writes::BarrierFor(std::span<const Operation> steps) const {
   if (steps.front().kind == Operation::Kind::kEraseRange) return last_unknown_;
-  if (FloorHasPassed(last_unknown_erase_)) return 0;
-  const auto is_erased = [&](const Operation& step) { return unknown_erased_.Contains(step.key); };
-  return std::ranges::any_of(steps, is_erased) ? last_unknown_erase_ : 0;
+  uint64_t barrier = 0;
+  if (unknown_count_ == 0) return barrier;
+  for (const Operation& step : steps) {
+    if (unknown_erased_.Contains(step.key)) barrier = std::max(barrier, last_unknown_erase_);
+    const auto last = last_unknown_in_group_.find(Hash(GroupOf(step.key)));
+    if (last != last_unknown_in_group_.end()) barrier = std::max(barrier, last->second);
+  }
+  return barrier;
 }
 
 bool Writes::FloorHasPassed(uint64_t number) const {
@@ -581,6 +682,16 @@ void Writes::Renumber(Write& first) {
 }
 
 void Writes::Remove(Write& write) {
+  if (!write.awaits_turn()) Unchain(write);
+  if (write.turn_ != 0 && turns_.Remove(write.turn_)) dispatcher_.Wake();
+  unresolved_.Remove(write.place_);
+}
+
+void Writes::Unchain(Write& write) {
+  if (!turns_.empty()) {
+    const auto before = write.before_ ? std::optional(write.before_->issue_) : std::nullopt;
+    if (turns_.OnUnchained(write.issue_, before)) dispatcher_.Wake();
+  }
   if (write.before_ != nullptr) {
     write.before_->behind_ = write.behind_;
     if (write.fate_ != Write::Fate::kUnlogged)
@@ -597,12 +708,19 @@ void Writes::Remove(Write& write) {
   }
   if (!forks_.empty()) LeaveFork(write);
   Unlist(write);
-  unresolved_.Remove(write.place_);
 }
 
 void Writes::AdvanceFloor() {
-  for (; unknown_count_ > 0 && lowest_->fate_ == Write::Fate::kUnknown; --unknown_count_)
+  for (; unknown_count_ > 0 && lowest_->fate_ == Write::Fate::kUnknown; --unknown_count_) {
+    if (lowest_->spread_ != nullptr) ForgetUnknown(*lowest_);
     Remove(*lowest_);
+  }
+}
+
+void Writes::ForgetUnknown(const Write& write) {
+  for (const uint64_t group : write.spread_->groups) {
+    if (last_unknown_in_group_.at(group) == write.number_) last_unknown_in_group_.erase(group);
+  }
 }
 
 }  // namespace weir::client

@@ -11,6 +11,7 @@
 #include "client/writes/deadlines.h"
 #include "client/writes/fork.h"
 #include "client/writes/patient_parties.h"
+#include "client/writes/turns.h"
 #include "common/base/slab.h"
 
 namespace weir::client {
@@ -21,6 +22,7 @@ namespace weir::client {
 // A chain is the unresolved writes of one group. The floor is the lowest number that is still
 // awaited; every attempt carries it, and a range that has logged it refuses all lower numbers.
 // Behind a patient party a chain may Fork, and each branch is then a chain.
+// Writes across groups have a chain for each party and home, and take Turns before they join it.
 //
 // 1. Numbers rise along each chain, and every attempt names the write before it in the chain.
 // 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
@@ -30,6 +32,7 @@ namespace weir::client {
 //    write is refused; if an earlier attempt may have been logged, further ones only find that out.
 // 5. A range delete is in the chain of its first key only. So it is not sent until the floor has
 //    passed the writes that had ended as unknown, and writes to its keys wait likewise for it.
+//    So do writes to any group of a write across groups that has ended so.
 // 6. A write is born anew by its connection's lease::Progress.
 class Writes {
  public:
@@ -47,12 +50,17 @@ class Writes {
   class Write;
 
   void NoteUnknown(const Write& write);
+  void ForgetUnknown(const Write& write);
   // The number that the floor must pass before a write of these steps is sent.
   uint64_t BarrierFor(std::span<const Operation> steps) const;
   bool FloorHasPassed(uint64_t number) const;
   void RaiseNumbersPast(std::string_view stale_detail);
-  // Numbers the write, and adds it to its chain.
   void Begin(Write& write);
+  // False if it needs no turn.
+  bool LineUp(Write& write);
+  void FollowChainsOf(uint64_t group, const Write& write);
+  // Numbers the write, and adds it to its chain.
+  void Join(Write& write);
   // Before the write joins its chain.
   void ChooseBranch(Write& write);
   bool EndsWithLoad(uint64_t chain) const;
@@ -64,6 +72,7 @@ class Writes {
   void Unlist(Write& write);
   void Renumber(Write& first);
   void Remove(Write& write);
+  void Unchain(Write& write);
   void AdvanceFloor();
 
   io::Loop& loop_;
@@ -78,6 +87,7 @@ class Writes {
   Instant wall_time_turn_ = Instant::min();
   uint64_t clock_offset_ = 0;
   uint64_t started_count_ = 0;
+  uint64_t turn_count_ = 0;
   uint64_t attempt_count_ = 0;
   Slab<Write> unresolved_;
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
@@ -89,10 +99,13 @@ class Writes {
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;
   absl::flat_hash_map<uint64_t, Fork> forks_;  // By the hash of their group.
   bool any_awaits_branch_ = false;
+  Turns turns_;
   // The highest numbers that have ended as unknown.
   uint64_t last_unknown_ = 0;
   uint64_t last_unknown_erase_ = 0;
   Bounds unknown_erased_;  // Spans all such range deletes that the floor has yet to pass.
+  // For the groups of such writes across groups, until the floor has passed them.
+  absl::flat_hash_map<uint64_t, uint64_t> last_unknown_in_group_;
   std::vector<Outcome> outcomes_;
 };
 

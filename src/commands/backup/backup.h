@@ -19,6 +19,10 @@ struct Options {
   bool resume = false;
   std::optional<UnixMs> until;
 
+  // For a promotion.
+  UnixMs at_least = 0;
+  bool as_is = false;
+
   // For a continuous backup.
   Duration base_period = 24h;
   Duration keep{};      // 0 is for ever.
@@ -34,5 +38,9 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
 // These two take a dump or a backup's folder.
 Summary Restore(const control::Access& access, const Options& options, WorkerPool& worker_pool);
 Summary Verify(const Options& options, WorkerPool& worker_pool);
+// For a secondary cluster. The first goes on until it is interrupted or the cluster is promoted.
+Summary Follow(const control::Access& access, const Options& options, WorkerPool& worker_pool);
+Summary Promote(const control::Access& access, const Options& options, WorkerPool& worker_pool);
+Summary Demote(const control::Access& access, const Options& options, WorkerPool& worker_pool);
 
 }  // namespace weir::backup

@@ -36,7 +36,7 @@ class Contents {
       : files_(std::move(files)), keys_(std::move(keys)), worker_pool_(&worker_pool) {}
 
   // Reads and checks all of the files, which must come before all else. A bad file does not stop
-  // the worker pool.
+  // the worker pool. Without a stage it shows no progress.
   absl::Status Check(const std::string& stage);
   // After a failed Check().
   const std::string& bad_path() const { return files_[bad_file_].path; }

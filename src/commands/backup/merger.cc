@@ -21,6 +21,8 @@ absl::StatusOr<std::span<const wire::StoredRow>> Merger::NextPage() {
     last_key_ = row.key;
     if (row.deadline != kDeleted && !range_deletes_.Removes(row, cursor.sequence)) {
       wire::EncodeRow(page_, row);
+    } else if (deletes_ == Deletes::kGive) {
+      wire::EncodeRow(page_, {.key = row.key, .deadline = kDeleted});
     }
   }
   rows_.clear();

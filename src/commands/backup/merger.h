@@ -8,8 +8,14 @@ namespace weir::backup {
 // the blocks that span the key which it has reached.
 class Merger {
  public:
-  Merger(const Contents& contents, Bounds keys)
-      : contents_(contents), keys_(std::move(keys)), range_deletes_(contents.range_deletes()) {}
+  // With kGive, a key whose last row is gone comes as a row with the deadline kDeleted.
+  enum class Deletes : bool { kOmit, kGive };
+
+  Merger(const Contents& contents, Bounds keys, Deletes deletes = Deletes::kOmit)
+      : contents_(contents),
+        keys_(std::move(keys)),
+        deletes_(deletes),
+        range_deletes_(contents.range_deletes()) {}
 
   // About 1 MiB of rows, which last until the next call. None at the end.
   absl::StatusOr<std::span<const wire::StoredRow>> NextPage();
@@ -36,6 +42,7 @@ class Merger {
 
   const Contents& contents_;
   const Bounds keys_;
+  const Deletes deletes_;
   size_t next_block_ = 0;
   std::vector<Head> heap_;
   RangeDeletes::Sweep range_deletes_;

@@ -26,12 +26,12 @@ Progress::Progress(std::string stage, uint64_t total)
 }
 
 Progress::~Progress() {
-  if (on_terminal_) Print(std::string(kClearLine));
+  if (on_terminal_ && !stage_.empty()) Print(std::string(kClearLine));
 }
 
 void Progress::Show() {
   const Instant now = Now();
-  if (now < next_show_) return;
+  if (now < next_show_ || stage_.empty()) return;
   next_show_ = on_terminal_ ? now : now + kLinePeriod;
 
   const double share = total_ == 0 ? 0 : std::min(static_cast<double>(done_) / total_, 0.99);

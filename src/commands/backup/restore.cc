@@ -5,25 +5,13 @@
 #include "commands/backup/merger.h"
 #include "commands/backup/progress.h"
 #include "commands/backup/source.h"
+#include "commands/backup/stretches.h"
 #include "common/base/check.h"
 #include "common/base/units.h"
-#include "control/admin/admin.h"
 #include "control/status/status_reader.h"
 
 namespace weir::backup {
 namespace {
-
-constexpr size_t kJobsPerLane = 2;
-constexpr size_t kJobCountMax = 64;
-// Less is not worth a range of its own.
-constexpr uint64_t kStretchSizeMin = 4 * kMiB;
-// For the blocks that all jobs have open.
-constexpr uint64_t kMergeSizeMax = 4 * kGiB;
-
-size_t DefaultJobCount(const Target& target, const Contents& contents) {
-  const size_t affordable = std::max<size_t>(kMergeSizeMax / (contents.OverlapSize() + 1), 1);
-  return std::min({kJobsPerLane * target.lane_count, kJobCountMax, affordable});
-}
 
 absl::Status CheckEmpty(const Target& target, const Bounds& keys, WorkerPool& worker_pool) {
   Session session(target, worker_pool);
@@ -61,18 +49,8 @@ class Restorer {
         source_(source),
         contents_(contents),
         limit_(options.rate.value_or(0)),
-        stretches_{{contents.keys()}} {
-    const size_t job_count = options.jobs > 0 ? options.jobs : DefaultJobCount(target, contents);
-    const uint64_t stretch_size = std::max(contents.rows_size() / job_count, kStretchSizeMin);
-    uint64_t size = 0;
-    for (const Contents::Entry& entry : contents.blocks()) {
-      if (size >= stretch_size * stretches_.size() && stretches_.size() < job_count &&
-          entry.keys.start > stretches_.back().keys.start) {
-        stretches_.back().keys.end = entry.keys.start;
-        stretches_.push_back({{entry.keys.start, contents.keys().end}});
-      }
-      size += entry.rows_size;
-    }
+        cuts_(CutIntoStretches(contents, target, options.jobs)) {
+    for (const Bounds& keys : cuts_) stretches_.push_back({keys});
   }
 
   // Finds the pages that the cluster holds already. It fails if it holds anything else.
@@ -80,7 +58,7 @@ class Restorer {
 
   absl::Status Load() {
     if (std::ranges::all_of(stretches_, &Stretch::is_present)) return absl::OkStatus();
-    WEIR_TRY(Split());
+    SplitForStretches(target_, cuts_);
     return RunStage("Restoring", &Restorer::LoadStretch);
   }
 
@@ -154,20 +132,6 @@ class Restorer {
     return absl::OkStatus();
   }
 
-  absl::Status Split() {
-    std::vector<std::string> keys;
-    for (const Stretch& stretch : stretches_) {
-      if (!stretch.keys.start.empty()) keys.push_back(stretch.keys.start);
-    }
-    if (keys.empty()) return absl::OkStatus();
-    // The splits only save time.
-    if (const auto routes = control::SplitRanges(target_.access, keys); !routes.ok()) {
-      fmt::print(stderr, "Going on without splitting the key space first: {}\n",
-                 std::string(routes.status().message()));
-    }
-    return worker_pool_.status();
-  }
-
   absl::Status LoadStretch(Stretch& stretch, Progress& progress) {
     Loader loader(target_, worker_pool_);
     Merger merger(contents_, stretch.keys);
@@ -190,6 +154,7 @@ class Restorer {
   const Source& source_;
   const Contents& contents_;
   RateLimit limit_;
+  const std::vector<Bounds> cuts_;
   std::vector<Stretch> stretches_;
   std::string description_;
   std::atomic<uint64_t> loaded_size_ = 0;

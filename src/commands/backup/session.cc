@@ -84,16 +84,13 @@ absl::StatusOr<client::SnapshotId> Session::Open(Duration ttl) {
   const OpenCallback done = [&](Status status, std::string_view text) {
     Finish(status.ok() ? id.Parse(text) : status);
   };
-  for (Retries retries(target_, worker_pool_);;) {
-    Await([&] {
-      reads_
-          .Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo,
-                                client::OneTime::kNo)
-          .Start();
-    });
-    if (code_ == Code::kOk) return id;
-    WEIR_TRY(retries.OnFailure("take a snapshot", *code_, message_));
-  }
+  WEIR_TRY(Insist("take a snapshot", [&] {
+    reads_
+        .Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo,
+                              client::OneTime::kNo)
+        .Start();
+  }));
+  return id;
 }
 
 bool Session::Renew(uint64_t snapshot, const Bounds& keys) {
@@ -109,17 +106,18 @@ void Session::Close(const client::SnapshotId& id) {
 }
 
 absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
-  return ReadPages(std::move(interval), snapshot, /*marked=*/false, [&](const Page& page) {
+  return ReadPages(std::move(interval), snapshot, Reading::kPlain, [&](const Page& page) {
     return page.rows.empty() ? absl::OkStatus() : on_page(page.bytes.view(), page.rows);
   });
 }
 
 absl::Status Session::ReadMarked(Bounds interval, OnAnyPage on_page) {
-  return ReadPages(std::move(interval), /*snapshot=*/0, /*marked=*/true, on_page);
+  return ReadPages(std::move(interval), /*snapshot=*/0, Reading::kMarked, on_page);
 }
 
-absl::Status Session::ReadPages(Bounds interval, uint64_t snapshot, bool marked,
+absl::Status Session::ReadPages(Bounds interval, uint64_t snapshot, Reading reading,
                                 OnAnyPage on_page) {
+  const bool marked = reading == Reading::kMarked;
   Page page;
   std::optional<Bounds> rest = std::move(interval);
   const auto done = [&](const rpc::Result<wire::Scan::Reply>& result, client::Link* link) {
@@ -135,10 +133,13 @@ absl::Status Session::ReadPages(Bounds interval, uint64_t snapshot, bool marked,
     Await([&] {
       // A write that lands after a base has missed it is in the feed, so it need not be refused.
       const wire::ReadingParty party{marked ? wire::kBystander : 0};
-      reads_.Ask(
-          client::LeadingKey(*rest, false),
-          wire::Scan{.interval = *rest, .limit = UINT64_MAX, .snapshot = snapshot, .party = party},
-          done);
+      reads_.Ask(client::LeadingKey(*rest, false),
+                 wire::Scan{.interval = *rest,
+                            .limit = UINT64_MAX,
+                            .snapshot = snapshot,
+                            .party = party,
+                            .as_loaded = {reading == Reading::kLoaded}},
+                 done);
     });
     if (code_ == Code::kOk) {
       page.rows.clear();
@@ -179,13 +180,19 @@ void Session::AskForMark(rpc::Caller& owner, const wire::OpenFeed& request,
   });
 }
 
-absl::Status Session::ReadRows(Bounds interval,
-                               absl::FunctionRef<absl::Status(const wire::StoredRow&)> on_row) {
-  return Read(std::move(interval), /*snapshot=*/0,
-              [&](std::string_view, std::span<const wire::StoredRow> rows) {
-                for (const wire::StoredRow& row : rows) WEIR_TRY(on_row(row));
-                return absl::OkStatus();
-              });
+absl::Status Session::ReadRows(Bounds interval, OnRow on_row) {
+  return ReadRows(std::move(interval), Reading::kPlain, on_row);
+}
+
+absl::Status Session::ReadLoaded(Bounds interval, OnRow on_row) {
+  return ReadRows(std::move(interval), Reading::kLoaded, on_row);
+}
+
+absl::Status Session::ReadRows(Bounds interval, Reading reading, OnRow on_row) {
+  return ReadPages(std::move(interval), /*snapshot=*/0, reading, [&](const Page& page) {
+    for (const wire::StoredRow& row : page.rows) WEIR_TRY(on_row(row));
+    return absl::OkStatus();
+  });
 }
 
 absl::StatusOr<std::string> Session::OpenFeed() {
@@ -194,16 +201,13 @@ absl::StatusOr<std::string> Session::OpenFeed() {
     cursor = text;
     Finish(status);
   };
-  for (Retries retries(target_, worker_pool_);;) {
-    Await([&] {
-      reads_
-          .Add<client::FeedOpening>(Bounds{}, /*snapshot=*/0,
-                                    client::Allowance::Share(allowance_, 0), done)
-          .Start();
-    });
-    if (code_ == Code::kOk) return cursor;
-    WEIR_TRY(retries.OnFailure("take a point", *code_, message_));
-  }
+  WEIR_TRY(Insist("take a point", [&] {
+    reads_
+        .Add<client::FeedOpening>(Bounds{}, /*snapshot=*/0, client::Allowance::Share(allowance_, 0),
+                                  done)
+        .Start();
+  }));
+  return cursor;
 }
 
 absl::StatusOr<Session::Way> Session::ReadFeed(
@@ -263,11 +267,28 @@ absl::StatusOr<Session::Way> Session::FollowMark(const client::FeedCursor& mark,
   return ReadFeed(mark, until, point_count, [](const Change&) { return absl::OkStatus(); });
 }
 
-void Session::Await(absl::FunctionRef<void()> start) {
-  code_.reset();
-  // A turn notices the connections that have closed since the last call.
+absl::Status Session::Insist(std::string_view action, absl::FunctionRef<void()> start) {
+  for (Retries retries(target_, worker_pool_);;) {
+    Await(start);
+    if (code_ == Code::kOk) return absl::OkStatus();
+    WEIR_TRY(retries.OnFailure(action, *code_, message_));
+  }
+}
+
+void Session::Refresh() {
   loop_->Turn(0ns);
   dispatcher_.locator().AddNodes(target_.mirror->Roster());
+}
+
+void Session::LearnRoutes() {
+  for (const control::RangeStatus& range : target_.ranges) {
+    if (range.serving) dispatcher_.locator().Confirm(range.route.range.bounds.start, range.route);
+  }
+}
+
+void Session::Await(absl::FunctionRef<void()> start) {
+  code_.reset();
+  Refresh();
   start();
   while (!code_) loop_->Turn(10ms);
 }

@@ -67,8 +67,10 @@ class Session {
       absl::FunctionRef<absl::Status(std::string_view, std::span<const wire::StoredRow>)>;
   // Without a snapshot, each page is the latest.
   absl::Status Read(Bounds interval, uint64_t snapshot, OnPage on_page);
-  absl::Status ReadRows(Bounds interval,
-                        absl::FunctionRef<absl::Status(const wire::StoredRow&)> on_row);
+  using OnRow = absl::FunctionRef<absl::Status(const wire::StoredRow&)>;
+  absl::Status ReadRows(Bounds interval, OnRow on_row);
+  // The same, but a secondary gives what it has loaded so far.
+  absl::Status ReadLoaded(Bounds interval, OnRow on_row);
 
   struct Page {
     Buffer bytes;  // Its rows, encoded. There may be none.
@@ -100,13 +102,26 @@ class Session {
   absl::StatusOr<Way> FollowMark(const client::FeedCursor& mark, const client::FeedCursor& until,
                                  PointCount point_count);
 
+  // For other calls.
+  client::Reads& reads() { return reads_; }
+  // Runs `start`, and then the loop until Finish(). Repeats that for as long as Retries allows.
+  absl::Status Insist(std::string_view action, absl::FunctionRef<void()> start);
+  void Finish(Status status);
+  void Turn(Duration timeout = 10ms) { loop_->Turn(timeout); }
+  // Notices the connections that have closed and the nodes that have come since the last call.
+  void Refresh();
+  // The target's. Without routes, a sweep finds the ranges one after another.
+  void LearnRoutes();
+
  private:
-  absl::Status ReadPages(Bounds interval, uint64_t snapshot, bool marked, OnAnyPage on_page);
+  enum class Reading : uint8_t { kPlain, kMarked, kLoaded };
+
+  absl::Status ReadPages(Bounds interval, uint64_t snapshot, Reading reading, OnAnyPage on_page);
+  absl::Status ReadRows(Bounds interval, Reading reading, OnRow on_row);
   // Ends with Finish().
   void AskForMark(rpc::Caller& owner, const wire::OpenFeed& request, client::FeedCursor& mark);
   // Runs `start`, and then the loop until Finish().
   void Await(absl::FunctionRef<void()> start);
-  void Finish(Status status);
 
   const Target& target_;
   WorkerPool& worker_pool_;

@@ -29,6 +29,14 @@ KeyNumber ScannedKey(const Request& scan, uint32_t step) {
 
 }  // namespace
 
+void WrongAnswers::Note(Kind kind, std::string_view key, std::string_view problem) {
+  static constexpr std::array kCommands = {"SET", "DEL", "GET", "RANGE"};
+  if (problem.empty()) return;
+  count.Add();
+  if (examples.size() == kExamplesMax) return;
+  examples.push_back(fmt::format("{} {}: {}", kCommands[kind], Printable(key), problem));
+}
+
 void WrongAnswers::Merge(const WrongAnswers& other) {
   count.Add(other.count);
   for (const std::string& example : other.examples) {
@@ -112,12 +120,15 @@ void Driver::Scan(Id id, Flight& flight) {
 }
 
 void Driver::OnWritten(Id id, const Status& status) {
-  status.ok() ? CheckSoon(id, Answer::kNoValue) : CheckNow(id, status, std::nullopt);
+  status.ok() ? CheckSoon(id, Answer::kNoValue) : CheckFailureSoon(id, status);
 }
 
 void Driver::OnRead(Id id, const Status& status, const Value& value) {
-  if (!status.ok() || (value && value->size() > kWaitingValueSizeMax))
-    return CheckNow(id, status, value);
+  if (!status.ok()) return CheckFailureSoon(id, status);
+  if (value && value->size() > kWaitingValueSizeMax) {
+    CheckWaiting();
+    return Check(id, status, value, Now());
+  }
   if (value) waiting_values_.Append(*value);
   CheckSoon(id, value ? value->size() : Answer::kNoValue);
 }
@@ -130,9 +141,13 @@ void Driver::CheckSoon(Id id, uint32_t value_size) {
   if (waiting_.size() == kWaitingCountMax) CheckWaiting();
 }
 
-void Driver::CheckNow(Id id, const Status& status, const Value& value) {
-  CheckWaiting();
-  Check(id, status, value, Now());
+void Driver::CheckFailureSoon(Id id, const Status& status) {
+  if (status.code != waiting_code_ || status.message != waiting_message_) {
+    CheckWaiting();
+    waiting_code_ = status.code;
+    waiting_message_ = status.message;
+  }
+  CheckSoon(id, Answer::kFailed);
 }
 
 void Driver::CheckWaiting() {
@@ -147,6 +162,8 @@ void Driver::CheckWaiting() {
   for (const auto& [id, size] : waiting_) {
     if (size == Answer::kNoValue) {
       Check(id, kSuccess, kNothing, now);
+    } else if (size == Answer::kFailed) {
+      Check(id, {waiting_code_, waiting_message_}, kNothing, now);
     } else {
       Check(id, kSuccess, waiting_values_.view().substr(0, size), now);
       waiting_values_.Consume(size);
@@ -164,7 +181,7 @@ void Driver::Check(Id id, const Status& status, const Value& value, Instant now)
   } else {
     const std::string_view problem =
         request.trips->checker().EndWrite(flight.claim.slot, flight.claim.ticket, FateOf(status));
-    if (!problem.empty()) Report(request.kind, request.trips->Name(request.key), problem);
+    if (!problem.empty()) wrong_.Note(request.kind, request.trips->Name(request.key), problem);
   }
   Finish(id, flight, status, now);
 }
@@ -184,7 +201,7 @@ void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
     rows = rows.subspan(1);
   }
   if (status.ok() && !rows.empty()) {
-    Report(kScan, rows.front().key, "the row is out of order, out of bounds or never written");
+    wrong_.Note(kScan, rows.front().key, "the row is out of order, out of bounds or never written");
   }
   for (uint32_t step = 0; step < values.size(); ++step) {
     EndRead(request, ScannedKey(request, step), flight.row_claims[step],
@@ -208,17 +225,10 @@ void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, bool an
   const std::optional<Version> seen = value ? values_.Recognize(trips.Salt(key), *value) : kAbsent;
   if (!seen) {
     trips.checker().CancelRead(claim.slot, claim.ticket);
-    return Report(request.kind, trips.Name(key), "the value is corrupt, or another key's");
+    return wrong_.Note(request.kind, trips.Name(key), "the value is corrupt, or another key's");
   }
   const std::string_view problem = trips.checker().EndRead(claim.slot, claim.ticket, *seen);
-  if (!problem.empty()) Report(request.kind, trips.Name(key), problem);
-}
-
-void Driver::Report(Kind kind, std::string_view key, std::string_view problem) {
-  static constexpr std::array kCommands = {"SET", "DEL", "GET", "RANGE"};
-  wrong_.count.Add();
-  if (wrong_.examples.size() == WrongAnswers::kExamplesMax) return;
-  wrong_.examples.push_back(fmt::format("{} {}: {}", kCommands[kind], Printable(key), problem));
+  if (!problem.empty()) wrong_.Note(request.kind, trips.Name(key), problem);
 }
 
 }  // namespace weir::bench

@@ -33,6 +33,8 @@ struct WrongAnswers {
   SharedNumber count;
   std::vector<std::string> examples;
 
+  // An empty problem is none.
+  void Note(Kind kind, std::string_view key, std::string_view problem);
   void Merge(const WrongAnswers& other);
 };
 
@@ -51,7 +53,9 @@ class Driver {
   };
 
   Driver(Client& store, const Shape& shape, Listener& listener)
-      : store_(store), listener_(listener), values_(shape.value_size, shape.value_size_max) {}
+      : store_(store),
+        listener_(listener),
+        values_(shape.value_size, shape.value_size_max, shape.json_values) {}
 
   void Issue(const Request& request);
   // Polls the store, and deals with every answer that came.
@@ -83,9 +87,10 @@ class Driver {
   };
   using Id = SlotTable<Flight>::Id;
 
-  // A success that has yet to be checked.
+  // One that has yet to be checked.
   struct Answer {
     static constexpr uint32_t kNoValue = UINT32_MAX;
+    static constexpr uint32_t kFailed = kNoValue - 1;
 
     Answer(Id its_id, uint32_t size) : id(its_id), value_size(size) {}
 
@@ -99,7 +104,7 @@ class Driver {
   void OnWritten(Id id, const Status& status);
   void OnRead(Id id, const Status& status, const Value& value);
   void CheckSoon(Id id, uint32_t value_size);
-  void CheckNow(Id id, const Status& status, const Value& value);
+  void CheckFailureSoon(Id id, const Status& status);
   void CheckWaiting();
   void Check(Id id, const Status& status, const Value& value, Instant now);
   void OnRows(Id id, const Status& status, std::span<const Row> rows);
@@ -107,7 +112,6 @@ class Driver {
 
   void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,
                const Value& value);
-  void Report(Kind kind, std::string_view key, std::string_view problem);
 
   Client& store_;
   Listener& listener_;
@@ -115,6 +119,9 @@ class Driver {
   SlotTable<Flight> flights_;
   std::vector<Answer> waiting_;
   Buffer waiting_values_;
+  // Of all the failures among them.
+  Status::Code waiting_code_ = Status::Code::kOk;
+  std::string waiting_message_;
   size_t backlog_ = 0;
   WrongAnswers wrong_;
 };

@@ -39,6 +39,11 @@ enum class Flaw : uint8_t {
   kRowOutOfBounds,
   kSwappedRows,
   kStaleRow,
+  kTornTransfer,  // One of unknown outcome lands without its fee.
+  kLateLeg,
+  kRepeatedTransfer,
+  kIgnoredFloor,
+  kFalseDecline,
 };
 
 struct FakeStore {
@@ -93,6 +98,7 @@ class FakeClient final : public Client {
   }
 
   void Transact(std::span<const Operation> steps, TransactionCallback done) override {
+    if (steps[0].kind == Operation::Kind::kAdd) return Pay(steps, done);
     WEIR_CHECK(steps[0].expiry == Operation::Expiry::kAfter);
     At(Now(), [this, key = std::string(steps[0].key)] { store_.expiring.insert(key); });
     Put(steps[0].key, steps[0].value, [done](Status status) { done(status, {}); });
@@ -149,6 +155,36 @@ class FakeClient final : public Client {
         apply();
       }
       Answer([done, status] { done(status); });
+    });
+  }
+
+  void Pay(std::span<const Operation> steps, const TransactionCallback& done) {
+    std::vector<std::pair<std::string, int64_t>> legs;
+    for (const Operation& step : steps) {
+      if (step.kind == Operation::Kind::kAdd) legs.emplace_back(step.key, step.amount);
+    }
+    At(Now() + Delay(), [=, this] {
+      const auto add = [legs, this](size_t first, size_t end) {
+        for (const auto& [key, money] : std::span(legs).subspan(first, end - first))
+          store_.data[key] = std::to_string(std::stoll(store_.data[key]) + money);
+      };
+      const bool is_short = std::stoll(store_.data[legs[0].first]) + legs[0].second < 0;
+      Status status;
+      if (Chance(store_.refused_share)) {
+        status = kBusy;
+        if (!is_short && Shows(Flaw::kRefusedYetApplied)) add(0, 3);
+      } else if ((is_short && store_.flaw != Flaw::kIgnoredFloor) || Shows(Flaw::kFalseDecline)) {
+        status = {Status::Code::kCheckFailed};
+      } else if (Chance(store_.unknown_share)) {
+        status = {Status::Code::kUnknown, "UNKNOWN"};
+        if (Chance(0.5)) add(0, store_.flaw == Flaw::kTornTransfer ? 2 : 3);
+      } else if (Shows(Flaw::kLateLeg)) {
+        add(0, 2);
+        return Answer([=] { add(2, 3), done(status, {}); });
+      } else {
+        for (int count = Shows(Flaw::kRepeatedTransfer) ? 2 : 1; count > 0; --count) add(0, 3);
+      }
+      Answer([done, status] { done(status, {}); });
     });
   }
 

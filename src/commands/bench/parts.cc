@@ -37,6 +37,7 @@ Settings ReadSettings(const Json& json) {
                     .ungrouped = json.at("ungrouped"),
                     .value_size = json.at("value_size"),
                     .value_size_max = json.at("value_size_max"),
+                    .json_values = json.value("json_values", false),
                     .connections = json.at("connections"),
                     .pipeline = json.at("pipeline"),
                     .batch = json.value("batch", 0U)};
@@ -81,6 +82,7 @@ Tally ReadTally(const Json& json) {
     tally.timeline.push_back(ReadSecond(timeline, index));
   }
   tally.written_bytes = json.at("user_bytes");
+  tally.declined = json.value("declined", uint64_t{0});
   tally.worst_stall = ToDuration(json.at("worst_stall_ms"), 1ms);
   tally.first_failure = json.at("first_failure");
   return tally;

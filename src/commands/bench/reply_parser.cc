@@ -44,6 +44,18 @@ Progress ParseBulk(std::string_view input, Reply& reply) {
                                                          : Progress::kMalformed;
 }
 
+// Goes on from a parsed "*" line.
+Progress ParseDone(std::string_view input, int64_t count, Reply& reply) {
+  constexpr std::string_view kOk = "+OK\r\n";
+  for (; count > 0; --count, reply.size += kOk.size()) {
+    const std::string_view element = input.substr(reply.size, kOk.size());
+    if (element != kOk)
+      return kOk.starts_with(element) ? Progress::kIncomplete : Progress::kMalformed;
+  }
+  reply.type = Reply::Type::kDone;
+  return Progress::kComplete;
+}
+
 }  // namespace
 
 Progress ReplyParser::Parse(std::string_view input, Reply& reply) {
@@ -62,7 +74,12 @@ Progress ReplyParser::Parse(std::string_view input, Reply& reply) {
     case '$':
       return ParseBulk(input, reply);
     case '*':
-      if (!ParseNumber(reply.text, number) || number < 0 || number % 2 != 0) break;
+      if (!ParseNumber(reply.text, number) || number < -1) break;
+      reply.type = Reply::Type::kNull;
+      if (number < 0) return Progress::kComplete;
+      if (number > 0 && input.size() == reply.size) return Progress::kIncomplete;
+      if (number > 0 && input[reply.size] == '+') return ParseDone(input, number, reply);
+      if (number % 2 != 0) break;
       return ParseRows(input, reply.size, number, reply);
     default:
       break;

@@ -11,7 +11,7 @@
 namespace weir::bench {
 
 struct Reply {
-  enum class Type : uint8_t { kSimple, kError, kInteger, kBulk, kNull, kRows };
+  enum class Type : uint8_t { kSimple, kError, kInteger, kBulk, kNull, kRows, kDone };
 
   Type type = Type::kNull;
   std::string_view text;
@@ -19,7 +19,8 @@ struct Reply {
   size_t size = 0;  // On the wire.
 };
 
-// Parses the RESP2 replies that a load can get. The only array is one of keys and values in turn.
+// Parses the RESP2 replies that a load can get. An array holds keys and values in turn, or else
+// is kDone: an OK for each command of a transaction.
 class ReplyParser {
  public:
   enum class Progress : uint8_t { kComplete, kIncomplete, kMalformed };

@@ -61,6 +61,8 @@ std::string MissLines(const Tally& tally) {
     }
     text += '\n';
   }
+  if (tally.declined > 0)
+    text += fmt::format("transfers declined for lack of money: {}\n", tally.declined);
   if (!tally.first_failure.empty()) text += fmt::format("first failure: {}\n", tally.first_failure);
   return text;
 }
@@ -119,6 +121,7 @@ Json SettingsJson(const Settings& settings) {
           {"ungrouped", shape.ungrouped},
           {"value_size", shape.value_size},
           {"value_size_max", shape.value_size_max},
+          {"json_values", shape.json_values},
           {"connections", shape.connections},
           {"pipeline", shape.pipeline},
           {"batch", shape.batch},
@@ -219,6 +222,7 @@ std::string JsonReport(const Result& result) {
                {"interrupted", result.interrupted},
                {"keys_read_back", result.keys_read_back},
                {"failure_afterwards", std::string(result.afterwards.message())},
+               {"declined", result.tally.declined},
                {"first_failure", result.tally.first_failure},
                {"worst_stall_ms", Milliseconds(result.tally.worst_stall)},
                {"generator_saturated", result.GeneratorIsSaturated()},

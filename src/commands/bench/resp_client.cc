@@ -65,6 +65,8 @@ class RespClient final : public Client {
           Command("SET", steps[0].key, steps[0].value, "PX", std::to_string(steps[0].expiry_ms)),
           [done = std::move(done)](Status status) { done(status, {}); });
     }
+    if (steps[0].kind == Operation::Kind::kAdd && shards_.size() == 1 && wait_replicas_ == 0)
+      return Transfer(steps, std::move(done));
     loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
   }
 
@@ -134,6 +136,23 @@ class RespClient final : public Client {
                          : shard.pool             ? shard.pool->ForRead()
                                                   : shard.read_count++ % shard.lines.size();
     return *shard.lines[index]->connection;
+  }
+
+  // Additions, each perhaps with a floor behind it. They need no order, so any connection will do.
+  void Transfer(std::span<const Operation> steps, TransactionCallback done) {
+    const WriteCallback ignore = [](Status /*exec_tells_of_it*/) {};
+    RespConnection& connection = ForRead(steps[0].key);
+    connection.Send(Command("MULTI"), ignore);
+    for (size_t index = 0; index < steps.size(); ++index) {
+      const std::string_view key = steps[index].key;
+      const std::string amount = std::to_string(steps[index].amount);
+      if (index + 1 < steps.size() && steps[index + 1].kind == Operation::Kind::kCheck) {
+        connection.Send(Command("ADDBY", key, amount, "MIN", steps[++index].expected), ignore);
+      } else {
+        connection.Send(Command("ADDBY", key, amount), ignore);
+      }
+    }
+    connection.Send(Command("EXEC"), std::move(done));
   }
 
   // A key's writes share a connection, which orders them.

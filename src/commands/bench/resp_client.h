@@ -23,7 +23,7 @@ struct RespOptions {
 };
 
 // Drives a Redis-protocol store through the interface of Weir's own client, as far as the load
-// needs it: Transact() and MultiGet() answer kInvalid, and Scan() needs the RANGE command.
+// needs it: other calls answer kInvalid. Scan() needs the RANGE command, and a transfer ADDBY.
 // A write that fails with kConnectionBroke may take effect after later ones.
 std::unique_ptr<Client> CreateRespClient(const RespOptions& options);
 

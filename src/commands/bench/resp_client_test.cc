@@ -29,7 +29,7 @@ TEST(ReplyParserTest, TakesRowsByteByByte) {
 TEST(ReplyParserTest, RefusesWhatIsMalformed) {
   for (const char* wire :
        {"\n", "\r\n", "+OK\n", "?\r\n", "$-2\r\n", "$x\r\n", "$1\r\nabc", ":\r\n",
-        "$999999999999\r\n", "*1\r\n", "*-2\r\n", "*2\r\n:1\r\n", "*2\r\n$-1\r\n"}) {
+        "$999999999999\r\n", "*1\r\n$", "*1\r\n+NO", "*-2\r\n", "*2\r\n:1\r\n", "*2\r\n$-1\r\n"}) {
     Reply reply;
     EXPECT_EQ(ReplyParser().Parse(wire, reply), Progress::kMalformed) << wire;
   }
@@ -76,6 +76,24 @@ class RespClientTest : public testing::Test {
   std::unique_ptr<Client> client_;
   std::vector<std::string> answers_;
 };
+
+TEST_F(RespClientTest, ATransferIsOneTransaction) {
+  using Code = Status::Code;
+  Connect();
+  const std::vector<Operation> steps = {
+      {.kind = Operation::Kind::kAdd, .key = "a", .amount = -5},
+      {Operation::Kind::kCheck, "a", "", Operation::Condition::kAtLeast, "0"},
+      {.kind = Operation::Kind::kAdd, .key = "b", .amount = 5}};
+  std::vector<Code> codes;
+  for (int i = 0; i < 3; ++i)
+    client_->Transact(steps, [&](Status status, auto) { codes.push_back(status.code); });
+  AwaitRequest(
+      "$3\r\nMIN\r\n$1\r\n0\r\n*3\r\n$5\r\nADDBY\r\n$1\r\nb\r\n$1\r\n5\r\n*1\r\n$4\r\nEXEC\r\n");
+  for (const std::string end : {"*2\r\n+OK\r\n+OK\r\n", "*-1\r\n", "*2\r\n+OK\r\n:1\r\n"})
+    server().stream->Output().Append("+OK\r\n+QUEUED\r\n+QUEUED\r\n" + end);
+  Await([&] { return codes.size() == 3; });
+  EXPECT_THAT(codes, ElementsAre(Code::kOk, Code::kCheckFailed, Code::kUnknown));
+}
 
 TEST_F(RespClientTest, PipelinesAndTellsErrorsApart) {
   Connect(0, "pw");

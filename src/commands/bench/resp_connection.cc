@@ -24,6 +24,8 @@ bool Fits(const RespConnection::Callback& done, Type type) {
   if (type == Type::kError) return true;
   if (std::holds_alternative<ScanCallback>(done)) return type == Type::kRows;
   if (std::holds_alternative<GetCallback>(done)) return type == Type::kBulk || type == Type::kNull;
+  if (std::holds_alternative<TransactionCallback>(done))
+    return type == Type::kDone || type == Type::kNull;
   return type == Type::kSimple || type == Type::kInteger;
 }
 
@@ -32,7 +34,11 @@ void Deliver(const RespConnection::Callback& callback, Status status, const Repl
                         [&](const GetCallback& done) {
                           done(status, reply.type == Type::kBulk ? Value(reply.text) : Value());
                         },
-                        [&](const ScanCallback& done) { done(status, reply.rows); }},
+                        [&](const ScanCallback& done) { done(status, reply.rows); },
+                        [&](const TransactionCallback& done) {
+                          const bool failed = status.ok() && reply.type == Type::kNull;
+                          done(failed ? Status{Status::Code::kCheckFailed} : status, {});
+                        }},
              callback);
 }
 
@@ -92,7 +98,9 @@ void RespConnection::OnClose(const absl::Status& reason) {
   parser_ = {};
   held_.Clear();
   for (size_t i = 0; i < commands.size(); ++i) {
-    const bool in_doubt = i < sent && std::holds_alternative<WriteCallback>(commands[i].done);
+    const bool in_doubt =
+        i < sent && (std::holds_alternative<WriteCallback>(commands[i].done) ||
+                     std::holds_alternative<TransactionCallback>(commands[i].done));
     Deliver(commands[i].done,
             in_doubt ? Status{Status::Code::kUnknown, kConnectionBroke}
                      : Status{Status::Code::kBusy, refusal},

@@ -18,7 +18,7 @@ namespace weir::bench {
 // and all other commands with kBusy. Nothing is sent twice.
 class RespConnection final : private io::Stream::Receiver {
  public:
-  using Callback = std::variant<WriteCallback, GetCallback, ScanCallback>;
+  using Callback = std::variant<WriteCallback, GetCallback, ScanCallback, TransactionCallback>;
 
   // At most `pipeline` commands are on the wire at once; the rest wait their turn.
   RespConnection(io::EventLoop& loop, std::string address, std::string password, size_t pipeline)

@@ -64,8 +64,11 @@ class Runner {
   Runner(const Settings& settings, const Surroundings& surroundings, const std::atomic<bool>& stop)
       : settings_(settings), surroundings_(surroundings), stop_(stop), result_{settings} {
     const RunId run = NewRunId(settings);
+    if (settings.shape.transfers != Shape::Transfers::kNone)
+      books_ = std::make_unique<Books>(run.seed, settings.shape.keys / settings.parts);
     for (uint32_t thread = 0; thread < settings.threads; ++thread) {
-      workers_.emplace_back(settings, run, thread, surroundings.connect(thread), stop);
+      workers_.emplace_back(settings, run, thread, surroundings.connect(thread), books_.get(),
+                            stop);
       result_.live_keys += workers_.back().live_count();
     }
   }
@@ -181,6 +184,7 @@ class Runner {
   const Surroundings& surroundings_;
   const std::atomic<bool>& stop_;
   Result result_;
+  std::unique_ptr<Books> books_;
   std::deque<Worker> workers_;
 };
 

@@ -18,6 +18,7 @@ namespace weir::bench {
 // A run has one Worker for each thread. Its Schedule says when an operation is due, and its
 // Workload picks the key from the Trips that this thread alone writes. The Driver sends it, the
 // Checker judges the answer, and the Tally counts the wait from the time that it was due.
+// Transfers are another Load, whose threads all share the Books.
 
 // Everything outside that a run touches.
 struct Surroundings {

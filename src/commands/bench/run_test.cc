@@ -33,6 +33,7 @@ class RunTest : public testing::Test {
     Shape& shape = settings_.shape;
     shape = Shapes().at(name);
     shape.rate = 5000;
+    shape.lookups_per_write = 1;
     shape.keys = 40 * shape.trip_keys;
     shape.scans_per_write = 1.0 / shape.trip_keys;
     shape.value_size_max = std::min<size_t>(shape.value_size_max, 5000);
@@ -77,6 +78,27 @@ TEST_F(RunTest, RightStorePassesEveryShapeHoweverUnpleasant) {
     for (const std::string& key : store_.expiring) store_.data.erase(key);
     EXPECT_THAT(store_.data, IsEmpty());
   }
+}
+
+TEST_F(RunTest, TheBooksShowEveryFlawOfATransfer) {
+  UseShape("transfers");
+  settings_.shape.keys = 1000;
+  const auto wrong_with = [this](Flaw flaw, double scans_per_write = 0) {
+    store_.flaw = flaw;
+    store_.data.clear();
+    settings_.shape.scans_per_write = scans_per_write;
+    return Run().wrong.examples;
+  };
+  EXPECT_GT(Run().tally.declined, 0);
+  EXPECT_THAT(wrong_with(Flaw::kRepeatedTransfer), Contains(HasSubstr("the transfers leave")));
+  EXPECT_THAT(wrong_with(Flaw::kIgnoredFloor), Contains(HasSubstr("below its floor")));
+  EXPECT_THAT(wrong_with(Flaw::kFalseDecline), Contains(HasSubstr("is declined")));
+  BeUnpleasant();
+  EXPECT_THAT(wrong_with(Flaw::kNone, 0.05), IsEmpty());
+  EXPECT_THAT(wrong_with(Flaw::kTornTransfer), Contains(HasSubstr("off by")));
+  store_.flaw_share = 0.5;
+  EXPECT_THAT(wrong_with(Flaw::kLateLeg, 0.05), Contains(HasSubstr("off by")));
+  EXPECT_THAT(wrong_with(Flaw::kRefusedYetApplied), Contains(HasSubstr("the transfers leave")));
 }
 
 TEST_F(RunTest, WriteOfBrokenConnectionMayLandLate) {

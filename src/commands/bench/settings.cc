@@ -18,6 +18,7 @@ constexpr double kOperationsPerThread = 500'000;
 // What an operation counts as through RESP, and there if it needs a send of its own.
 constexpr double kRespWeight = 2;
 constexpr double kUnbatchedWeight = 16;
+constexpr double kTransferWeight = 4;
 // So many bytes of a value cost as much as an operation.
 constexpr double kBytesPerOperation = 2 * kKiB;
 // A busy thread gains most by a long tick, and a quiet one's waits would suffer most by it.
@@ -55,6 +56,8 @@ absl::Status Validate(const Settings& settings) {
 // Of this part, counting a scan once for each row.
 double OperationsPerSecond(const Settings& settings) {
   const Shape& shape = settings.shape;
+  if (shape.transfers != Shape::Transfers::kNone)
+    return shape.rate / settings.parts * (kTransferWeight + shape.lookups_per_write);
   return shape.rate / settings.parts *
          (1 + shape.new_share + shape.lookups_per_write + shape.scans_per_write * shape.trip_keys);
 }
@@ -95,6 +98,7 @@ absl::StatusOr<Settings> Complete(Settings settings, uint32_t cores) {
   WEIR_TRY(Require(shape.keys / settings.all_threads() <= kKeysPerThreadMax,
                    "so many --keys need more --threads"));
 
+  if (shape.transfers != Shape::Transfers::kNone) settings.read_back = true;
   if (settings.window == 0) settings.window = std::min(1024.0, 4 * kMiB / value_size);
   if (settings.backlog == 0) settings.backlog = std::min(262'144.0, 256 * kMiB / value_size);
   return settings;

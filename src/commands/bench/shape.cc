@@ -3,6 +3,13 @@
 #include "weir/types.h"
 
 namespace weir::bench {
+namespace {
+
+Shape OfTransfers(Shape::Transfers transfers) {
+  return {.lookups_per_write = 0, .scans_per_write = 0, .trip_keys = 1, .transfers = transfers};
+}
+
+}  // namespace
 
 const std::map<std::string, Shape>& Shapes() {
   static const std::map<std::string, Shape> shapes = {
@@ -18,6 +25,9 @@ const std::map<std::string, Shape>& Shapes() {
       // A key's writes share a connection, so a hot key would only measure that one's queue.
       {"connections", {.hot_share = 0, .connections = 2000, .pipeline = 1}},
       {"surge", {.surge_share = 0.5}},
+      {"transfers", OfTransfers(Shape::Transfers::kSpread)},
+      {"transfers-to-one", OfTransfers(Shape::Transfers::kToOne)},
+      {"transfers-from-one", OfTransfers(Shape::Transfers::kFromOne)},
   };
   return shapes;
 }

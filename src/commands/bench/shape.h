@@ -10,6 +10,9 @@ namespace weir::bench {
 // What a load consists of. The defaults are the main workload. Totals are over all threads of all
 // machines.
 struct Shape {
+  // A write is then a transfer among three accounts, and the keys are accounts instead of trips.
+  enum class Transfers : uint8_t { kNone, kSpread, kToOne, kFromOne };
+
   double rate = 10'000;  // SETs a second.
   double lookups_per_write = 1;
   double scans_per_write = 0.01;
@@ -22,9 +25,10 @@ struct Shape {
   bool ungrouped = false;  // No braces in keys, so that a range may split inside a trip.
 
   bool expiring = false;  // New keys get a time to live, and so need no delete.
-                          // Sizes between the two are spread evenly on a logarithmic scale.
+  // Sizes between the two are spread evenly on a logarithmic scale.
   size_t value_size = 300;
   size_t value_size_max = 300;
+  bool json_values = false;  // Trip events instead of random bytes.
 
   // Shares of SETs. The rest overwrite the status of a recent trip.
   double new_share = 0.5;
@@ -42,6 +46,8 @@ struct Shape {
   uint32_t pipeline = 0;
   // With a limit, how many commands go to a connection together. Zero for half of the limit.
   uint32_t batch = 0;
+
+  Transfers transfers = Transfers::kNone;
 
   bool operator==(const Shape&) const = default;
 };

@@ -74,6 +74,7 @@ void Tally::Merge(const Tally& other) {
   timeline.resize(std::max(timeline.size(), other.timeline.size()));
   for (size_t i = 0; i < other.timeline.size(); ++i) timeline[i].Merge(other.timeline[i]);
   written_bytes += other.written_bytes;
+  declined += other.declined;
   worst_stall = std::max(worst_stall, other.worst_stall);
   last_answer = std::max(last_answer, other.last_answer);
   if (first_failure.empty()) first_failure = other.first_failure;

@@ -83,6 +83,7 @@ struct Tally {
   std::array<Outcomes, kKindCount> outcomes;
   std::vector<Second> timeline;  // Never resized, since the progress line reads it.
   uint64_t written_bytes = 0;    // Keys and values of acknowledged SETs.
+  uint64_t declined = 0;         // Transfers that a floor stopped. They count as successes.
   Duration worst_stall{};
   Duration last_answer{};
   std::string first_failure;

@@ -12,12 +12,13 @@ namespace weir::bench {
 
 inline constexpr size_t kValueSizeMin = 10;
 
-// Makes and recognizes incompressible values. A value's size and bytes follow from its key's salt
-// and its version, and its first four bytes hold the version, masked by the salt.
+// Makes and recognizes values. A value's size and bytes follow from its key's salt and its version,
+// and it holds the version near its start, masked by the salt. Its bytes are incompressible, or
+// with `json` are invented trip events: one for each 300 bytes of the size, and at least one.
 class Values {
  public:
   // Requires kValueSizeMin <= size_min <= size_max.
-  Values(size_t size_min, size_t size_max);
+  Values(size_t size_min, size_t size_max, bool json = false);
 
   // The view lasts until the next call.
   std::string_view Make(uint64_t salt, Version version);
@@ -27,6 +28,9 @@ class Values {
   double mean_size() const;
 
  private:
+  std::optional<Version> MaskedVersionIn(std::string_view value) const;
+
+  bool json_;
   size_t size_min_;
   size_t size_max_;
   double log_ratio_;

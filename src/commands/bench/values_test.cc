@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "commands/bench/random.h"
 #include "weir/types.h"
@@ -12,14 +13,15 @@ namespace weir::bench {
 namespace {
 
 TEST(ValuesTest, EveryBitMatters) {
-  for (const size_t size : {10, 17, 300}) {
-    Values values(size, size);
+  for (const auto& [size, json] :
+       {std::pair(10, false), {17, false}, {300, false}, {10, true}, {300, true}, {1000, true}}) {
+    Values values(size, size, json);
     std::string value(values.Make(Scramble(1), 5));
     EXPECT_EQ(values.Recognize(Scramble(1), value), 5);
     EXPECT_EQ(values.Recognize(Scramble(2), value), std::nullopt);
     EXPECT_EQ(values.Recognize(Scramble(1), value + "x"), std::nullopt);
     EXPECT_EQ(values.Recognize(Scramble(1), ""), std::nullopt);
-    for (size_t bit = 0; bit < 8 * size; ++bit) {
+    for (size_t bit = 0; bit < 8 * value.size(); ++bit) {
       value[bit / 8] ^= 1 << bit % 8;
       EXPECT_EQ(values.Recognize(Scramble(1), value), std::nullopt);
       value[bit / 8] ^= 1 << bit % 8;
@@ -41,6 +43,19 @@ TEST(ValuesTest, EveryOffsetHasFullEntropy) {
       bits -= count / kCount * std::log2((count + 1e-9) / kCount);
     EXPECT_GT(bits, 7.9);
   }
+}
+
+TEST(ValuesTest, EventsAreJsonOfAboutTheSize) {
+  Values values(300, 300, true);
+  double total = 0;
+  for (Version version = 1; version <= 1000; ++version) {
+    const std::string_view value = values.Make(Scramble(version), version);
+    EXPECT_TRUE(nlohmann::json::accept(value)) << value;
+    total += value.size();
+  }
+  EXPECT_NEAR(total / 1000, 300, 6);
+  EXPECT_NEAR(Values(kValueSizeMax, kValueSizeMax, true).Make(1, 1).size(), kValueSizeMax - 150,
+              150);
 }
 
 TEST(ValuesTest, MixedSizesSpanTheirRange) {

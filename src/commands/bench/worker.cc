@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "commands/bench/transfers.h"
 #include "common/base/keys.h"
 
 namespace weir::bench {
@@ -21,53 +22,48 @@ constexpr Duration kPatienceWhenStopped = 3s;
 }  // namespace
 
 Worker::Worker(const Settings& settings, RunId run, uint32_t thread, std::unique_ptr<Client> client,
-               const std::atomic<bool>& stop)
+               Books* books, const std::atomic<bool>& stop)
     : settings_(settings),
       stop_(stop),
       phase_((thread + (settings.part - 0.5) / settings.parts) / settings.threads),
-      workload_(settings, run, thread),
       client_(std::move(client)),
-      driver_(*client_, settings.shape, *this),
-      tally_((settings.duration + settings.patience) / 1s + 2) {
-  for (const Trips& trips : workload_.populations()) live_count_ += trips.live_count();
-}
+      load_(books != nullptr ? MakeTransferLoad(settings, run, thread, *client_, *this, *books)
+                             : MakeTripLoad(settings, run, thread, *client_, *this)),
+      tally_((settings.duration + settings.patience) / 1s + 2) {}
 
 absl::Status Worker::RunPass(Kind kind) {
   in_pass_ = true;
   passed_count_.Set(0);
   retries_.clear();
-  if (kind == kDelete) retries_.swap(workload_.undeleted());
-  absl::Status status;
-  for (Trips& trips : workload_.populations()) {
-    if (status.ok()) status = PassOver(kind, trips);
-  }
-  driver_.Abandon();
+  if (kind == kDelete) retries_.swap(load_->undeleted());
+  absl::Status status = PassOver(kind);
+  load_->Abandon();
   in_pass_ = false;
   return status;
 }
 
-absl::Status Worker::PassOver(Kind kind, Trips& trips) {
+absl::Status Worker::PassOver(Kind kind) {
   pass_failure_ = absl::UnavailableError("no answer");
   Instant progress_at = Now();
   uint64_t next = 0;
-  while (next < trips.live_count() || !retries_.empty() || driver_.backlog() > 0) {
+  while (next < live_count() || !retries_.empty() || load_->backlog() > 0) {
     if (stop_) return absl::CancelledError("interrupted");
     if (absl::IsInvalidArgument(pass_failure_)) return pass_failure_;
     const Instant now = Now();
     if (now - progress_at > settings_.patience) return pass_failure_;
 
-    while (now >= resume_at_ && driver_.backlog() < kPassWindows * settings_.window) {
+    while (now >= resume_at_ && load_->backlog() < kPassWindows * settings_.window) {
       if (!retries_.empty()) {
-        driver_.Issue(retries_.front());
+        load_->IssueInPass(retries_.front());
         retries_.pop_front();
-      } else if (next < trips.live_count()) {
-        driver_.Issue({.kind = kind, .trips = &trips, .key = trips.Live(next++)});
+      } else if (next < live_count()) {
+        load_->IssueInPass(load_->ForLiveKey(kind, next++));
       } else {
         break;
       }
     }
     const int64_t count_before = passed_count_;
-    driver_.Poll(kRetryPause);
+    load_->Poll(kRetryPause);
     if (passed_count_ != count_before) progress_at = Now();
   }
   return absl::OkStatus();
@@ -100,13 +96,13 @@ void Worker::RunOpenLoop(Schedule& schedule, Instant end) {
       Offer(schedule.kind(), schedule.due(), now);
     }
     if (schedule.due() >= next_tick) {
-      driver_.Poll(std::clamp<Duration>(schedule.due() - Now(), 0s, kPollMax));
+      load_->Poll(std::clamp<Duration>(schedule.due() - Now(), 0s, kPollMax));
     } else {
-      driver_.Poll(0s);
+      load_->Poll(0s);
       if (schedule.due() <= now) continue;
       std::this_thread::sleep_until(next_tick);
       // Otherwise the answers that came meanwhile would wait while the next batch is issued.
-      driver_.Poll(0s);
+      load_->Poll(0s);
     }
   }
 }
@@ -114,40 +110,43 @@ void Worker::RunOpenLoop(Schedule& schedule, Instant end) {
 // The schedule gives only the mix.
 void Worker::RunClosedLoop(Schedule& schedule, Instant begin, Instant end) {
   for (Instant now = Now(); !stop_ && now < end; now = Now()) {
-    const auto has_room = [&] { return now >= begin && driver_.backlog() < settings_.window; };
+    const auto has_room = [&] { return now >= begin && load_->backlog() < settings_.window; };
     for (size_t i = 0; i < kBatchMax && has_room(); ++i, schedule.Step()) {
       Offer(schedule.kind(), now, now);
     }
-    driver_.Poll(has_room() ? 0ms : 1ms);
+    load_->Poll(has_room() ? 0ms : 1ms);
   }
 }
 
 void Worker::Offer(Kind kind, Instant due, Instant now) {
   const Duration tripled = 3 * (due - start_);
   const bool surging = tripled >= settings_.duration && tripled < 2 * settings_.duration;
-  const bool possible = settings_.closed_loop || (driver_.backlog() < settings_.backlog &&
+  const bool possible = settings_.closed_loop || (load_->backlog() < settings_.backlog &&
                                                   now - due < settings_.lateness_max);
-  if (possible && workload_.Issue(kind, due, surging, driver_)) return;
+  if (possible && load_->Issue(kind, due, surging)) return;
   if (due >= start_) tally_.Unissued(kind, now - start_);
 }
 
 void Worker::AwaitLastAnswers() {
   const Instant since = Now();
-  while (driver_.backlog() > 0 &&
+  while (load_->backlog() > 0 &&
          Now() - since < (stop_ ? kPatienceWhenStopped : settings_.patience)) {
-    driver_.Poll(kPollMax);
+    load_->Poll(kPollMax);
   }
   const Duration now = Now() - start_;
-  for (const Request& request : driver_.Abandon()) {
+  for (const Request& request : load_->Abandon()) {
     if (request.due >= start_) tally_.Unanswered(request.kind, request.due - start_, now);
   }
 }
 
 void Worker::OnAnswer(const Request& request, const Status& status, size_t size, Instant now) {
   if (in_pass_) return OnPassAnswer(request, status);
-  if (request.kind == kDelete && !status.ok()) workload_.undeleted().push_back(request);
+  if (request.kind == kDelete && !status.ok()) load_->undeleted().push_back(request);
   if (request.due < start_) return;
-  tally_.Answered(request.kind, request.due - start_, now - start_, status);
+  const bool is_declined = status.code == Status::Code::kCheckFailed;
+  if (is_declined) ++tally_.declined;
+  tally_.Answered(request.kind, request.due - start_, now - start_,
+                  is_declined ? Status() : status);
   if (status.ok()) tally_.written_bytes += size;
 }
 

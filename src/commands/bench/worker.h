@@ -6,11 +6,11 @@
 #include <deque>
 #include <memory>
 
-#include "commands/bench/driver.h"
+#include "commands/bench/books.h"
+#include "commands/bench/load.h"
 #include "commands/bench/schedule.h"
 #include "commands/bench/settings.h"
 #include "commands/bench/tally.h"
-#include "commands/bench/workload.h"
 #include "weir/client.h"
 
 namespace weir::bench {
@@ -19,23 +19,24 @@ namespace weir::bench {
 // Meanwhile other threads may read its SharedNumbers.
 class Worker final : private Driver::Listener {
  public:
+  // Only transfers have `books`.
   Worker(const Settings& settings, RunId run, uint32_t thread, std::unique_ptr<Client> client,
-         const std::atomic<bool>& stop);
+         Books* books, const std::atomic<bool>& stop);
 
   // Writes, reads or deletes every live key in a closed loop, trying again until each succeeds.
   absl::Status RunPass(Kind kind);
   // The warm-up, and from `start` on the timed run.
   void Run(Instant start);
 
-  uint64_t live_count() const { return live_count_; }
+  uint64_t live_count() const { return load_->live_count(); }
   int64_t passed_count() const { return passed_count_; }
   const Tally& tally() const { return tally_; }
-  const WrongAnswers& wrong() const { return driver_.wrong(); }
+  const WrongAnswers& wrong() const { return load_->wrong(); }
   // How far the timed run got.
   Duration offered_for() const { return offered_for_; }
 
  private:
-  absl::Status PassOver(Kind kind, Trips& trips);
+  absl::Status PassOver(Kind kind);
   void RunOpenLoop(Schedule& schedule, Instant end);
   void RunClosedLoop(Schedule& schedule, Instant begin, Instant end);
   void Offer(Kind kind, Instant due, Instant now);
@@ -46,10 +47,8 @@ class Worker final : private Driver::Listener {
   const Settings& settings_;
   const std::atomic<bool>& stop_;
   double phase_;
-  Workload workload_;
-  uint64_t live_count_ = 0;
   std::unique_ptr<Client> client_;
-  Driver driver_;
+  std::unique_ptr<Load> load_;
 
   Instant start_;
   Tally tally_;

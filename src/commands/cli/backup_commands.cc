@@ -16,6 +16,7 @@ struct BackupFlags {
   ClusterFlags cluster;
   backup::Options options;
   bool verify = false;
+  bool follow = false;
 };
 
 using Action = decltype(&backup::Dump);
@@ -31,7 +32,8 @@ backup::Summary RunOnCluster(const BackupFlags& flags, Action action,
 }
 
 absl::Status Run(BackupFlags& flags, Action action) {
-  if (flags.options.path.empty()) return absl::InvalidArgumentError("the file's name is empty");
+  if (flags.options.path.empty() && action != backup::Promote && action != backup::Demote)
+    return absl::InvalidArgumentError("the file's name is empty");
   const Bounds& keys = flags.options.keys;
   if (keys.empty()) return absl::InvalidArgumentError("--start must come before --end");
   if (std::max(keys.start.size(), keys.end.size()) > kKeySizeMax) {
@@ -88,6 +90,35 @@ void AddContinuousBackup(CLI::App& app, const std::shared_ptr<BackupFlags>& flag
   OnRun(command, [flags] { return Run(*flags, backup::BackUp); });
 }
 
+void AddSwitchCommands(CLI::App& app, const std::shared_ptr<BackupFlags>& flags) {
+  backup::Options& options = flags->options;
+  CLI::App& promote =
+      *app.add_subcommand("promote", "Make a secondary writable, at its backup's last whole point");
+  CLI::Option* folder =
+      promote.add_option("FOLDER", options.path, "The backup that the cluster follows");
+  flags->cluster.AddTo(promote);
+  AddPatienceFlag(promote, *flags);
+  const auto set_least = [flags](std::string_view text) {
+    flags->options.at_least = FlagValue("--at-least", backup::ParseTime(text));
+  };
+  promote
+      .add_option_function<std::string>("--at-least", set_least,
+                                        "Refuse to end at a point before this RFC 3339 time")
+      ->type_name("DATETIME");
+  promote.add_flag("--as-is", options.as_is, "End at the point that it shows, without the folder")
+      ->excludes(folder);
+  OnRun(promote, [flags] { return Run(*flags, backup::Promote); });
+
+  CLI::App& demote = *app.add_subcommand("demote", "Make the cluster read-only");
+  flags->cluster.AddTo(demote);
+  AddPatienceFlag(demote, *flags);
+  demote
+      .add_option("--to-follow", options.path,
+                  "Also give up all its keys, so that it can follow this backup of another cluster")
+      ->type_name("FOLDER");
+  OnRun(demote, [flags] { return Run(*flags, backup::Demote); });
+}
+
 }  // namespace
 
 void AddBackupCommands(CLI::App& app) {
@@ -113,16 +144,23 @@ void AddBackupCommands(CLI::App& app) {
   const auto set_until = [flags](std::string_view text) {
     flags->options.until = FlagValue("--until", backup::ParseTime(text));
   };
-  restore
-      .add_option_function<std::string>("--until", set_until,
-                                        "Use the backup's last point up to this RFC 3339 time")
-      ->type_name("DATETIME");
+  CLI::Option* until =
+      restore
+          .add_option_function<std::string>("--until", set_until,
+                                            "Use the backup's last point up to this RFC 3339 time")
+          ->type_name("DATETIME");
   CLI::Option* resume =
       restore.add_flag("--resume", flags->options.resume,
                        "Finish an interrupted restore; refused if the cluster holds other data");
-  restore.add_flag("--verify", flags->verify, "Only check the files; this needs no cluster")
-      ->excludes(resume);
-  OnRun(restore, [flags] { return Run(*flags, backup::Restore); });
+  CLI::Option* verify =
+      restore.add_flag("--verify", flags->verify, "Only check the files; this needs no cluster")
+          ->excludes(resume);
+  restore
+      .add_flag("--follow", flags->follow,
+                "Go on loading the backup's points, and keep the cluster read-only until promoted")
+      ->excludes(until, resume, verify);
+  OnRun(restore, [flags] { return Run(*flags, flags->follow ? backup::Follow : backup::Restore); });
+  AddSwitchCommands(app, flags);
 }
 
 }  // namespace weir::cli

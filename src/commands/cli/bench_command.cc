@@ -134,6 +134,9 @@ class BenchCommand {
     Overrides(AddSizeFlag(command, "--value-size-max", flagged_.value_size_max,
                           "Spread the sizes from --value-size up to this"),
               &Shape::value_size_max);
+    Overrides(command.add_flag("--json-values", flagged_.json_values,
+                               "Write trip events in JSON, which compress, and not random bytes"),
+              &Shape::json_values);
     Overrides(command.add_flag("--ungrouped", flagged_.ungrouped,
                                "Leave the braces out of keys, so that a scan may cross ranges"),
               &Shape::ungrouped);

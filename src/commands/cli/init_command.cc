@@ -14,12 +14,13 @@ struct InitFlags {
   std::optional<bool> ack_disk;
   std::string from;
   std::string data_dir;
+  bool clone = false;
 };
 
 absl::Status Init(const InitFlags& flags) {
   const absl::StatusOr<control::Access> access = flags.cluster.Resolve();
   WEIR_TRY(access.status());
-  control::Init init{.ack_disk = flags.ack_disk};
+  control::Init init{.ack_disk = flags.ack_disk, .clone = flags.clone};
   if (const std::string& dir = flags.from.empty() ? flags.data_dir : flags.from; !dir.empty()) {
     const auto stored = node::ReadStoredCluster(dir);
     WEIR_TRY(stored.status());
@@ -39,6 +40,7 @@ absl::Status Init(const InitFlags& flags) {
   fmt::print("{} cluster {}, with --ack {}.\n",
              done->deed == kFounded   ? "Founded"
              : done->deed == kPutBack ? "Put back"
+             : done->deed == kCloned  ? "Cloned"
                                       : "Nothing to do: etcd holds",
              Printable(done->record.id), control::AckName(done->record.ack_disk));
   return absl::OkStatus();
@@ -56,6 +58,10 @@ void AddInitCommand(CLI::App& app) {
   command
       .add_option("--from", flags->from, "Put back the cluster of this memory node's --data-dir")
       ->type_name("DIR")
+      ->configurable(false);
+  command
+      .add_flag("--clone", flags->clone,
+                "This etcd is for a copy of the cluster, whose nodes must never join the original")
       ->configurable(false);
   command.add_option("--data-dir", flags->data_dir, "Found no cluster if this folder is in use")
       ->type_name("DIR");

@@ -213,6 +213,13 @@ void AddMemory(CLI::App& app) {
           "Keep files and journal within this, by refusing writes")
       ->type_name("SIZE")
       ->default_str("none");
+  command
+      .add_option_function<std::string>(
+          "--compression",
+          [&options](const std::string& name) { options.compresses = name != "none"; },
+          "Of sorted files. What does not shrink is stored as it is")
+      ->check(CLI::IsMember({"zstd", "none"}))
+      ->default_str("zstd");
   AddDurationFlag(command, "--verb-latency", options.verb_latency,
                   "The latency injected into one-sided verbs");
   AddDurationFlag(command, "--scrub-period", options.scrub_period,

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "common/base/copy.h"
 #include "common/base/prefetch.h"
 
 namespace weir {
@@ -41,9 +42,7 @@ class Buffer {
     Commit(count);
     return room;
   }
-  void Append(std::string_view bytes) {
-    if (!bytes.empty()) std::memcpy(Extend(bytes.size()), bytes.data(), bytes.size());
-  }
+  void Append(std::string_view bytes) { CopyBytes(bytes, Extend(bytes.size())); }
 
   // After `count` bytes were added, gets as many ready that lie a little further on.
   void PrefetchRoom(size_t count) const {

@@ -15,6 +15,8 @@ namespace weir::rpc {
 //   request frame: type, id, fields         reply frame: id, code, fields or detail
 //
 // A request with `kHasParts` may get any number of parts before its reply: see Code::kPart.
+// A call leaves its hints out until the handshake has shown the peer's version. So the answer to a
+// read with `kNeedsHints` that was sent before then counts as kRetry.
 // A reply with id 0 is the last, and stands for every call that has had none: see Server::Stop().
 //
 // It connects on demand, also after a break, so the caller paces its retries. Calls reach the peer
@@ -32,36 +34,18 @@ class Caller final : Channel::Receiver {
   template <class Request, class Callback>
   CallId Call(const Request& request, Callback done, const void* subject = nullptr,
               Sheddable sheddable = Sheddable::kNo) {
-    if (!channel_) channel_.emplace(loop_.Dial(endpoint_), Channel::Role::kAsks, AsReceiver());
-    const CallId id =
-        pending_.Add(subject, [done = std::move(done)](Code code, std::string_view body) mutable {
-          Result<typename Request::Reply> result{.code = code};
-          if (code == Code::kPart) {
-            result = {.is_part = true};
-            if constexpr (requires { Request::kHasParts; }) {
-              if (!Decode(body, result.reply)) return false;
-              // A copy, as it may abandon its call.
-              Callback{done}(result);
-              return true;
-            }
-            return false;
-          }
-          if (code != Code::kOk) {
-            result.detail = body;
-          } else if (!Decode(body, result.reply)) {
-            result = {.code = Code::kLost, .detail = "the peer sent a malformed reply"};
-          }
-          done(result);
-          return true;
-        });
-    const auto type = static_cast<uint32_t>(Request::kType);
-    const size_t size =
-        sheddable == Sheddable::kNo
-            ? channel_->Send(type, id, request)
-            : channel_->Send(type | kSheddableFlag, id, QueueClock::StampOf(loop_.now()), request);
-    calls_size_ += size;
-    if (size > kBulkSize) last_bulk_sent_ = loop_.now();
-    return id;
+    if constexpr (requires { Request::kNeedsHints; }) {
+      if (!connected()) {
+        using Answer = Result<typename Request::Reply>;
+        auto distrust = [done = std::move(done)](const Answer& answer) mutable {
+          done(IsReply(answer.code)
+                   ? Answer{.code = Code::kRetry, .detail = "the connection was still being made"}
+                   : answer);
+        };
+        return Send(request, std::move(distrust), subject, sheddable);
+      }
+    }
+    return Send(request, std::move(done), subject, sheddable);
   }
 
   // Drops the callback of a call, if it is still waiting. The call may yet take effect.
@@ -101,6 +85,40 @@ class Caller final : Channel::Receiver {
     const void* subject;
     absl::AnyInvocable<bool(Code, std::string_view)> done;  // False for a malformed part.
   };
+
+  template <class Request, class Callback>
+  CallId Send(const Request& request, Callback done, const void* subject, Sheddable sheddable) {
+    if (!channel_) channel_.emplace(loop_.Dial(endpoint_), Channel::Role::kAsks, AsReceiver());
+    const CallId id =
+        pending_.Add(subject, [done = std::move(done)](Code code, std::string_view body) mutable {
+          Result<typename Request::Reply> result{.code = code};
+          if (code == Code::kPart) {
+            result = {.is_part = true};
+            if constexpr (requires { Request::kHasParts; }) {
+              if (!Decode(body, result.reply)) return false;
+              // A copy, as it may abandon its call.
+              Callback{done}(result);
+              return true;
+            }
+            return false;
+          }
+          if (code != Code::kOk) {
+            result.detail = body;
+          } else if (!Decode(body, result.reply)) {
+            result = {.code = Code::kLost, .detail = "the peer sent a malformed reply"};
+          }
+          done(result);
+          return true;
+        });
+    const auto type = static_cast<uint32_t>(Request::kType);
+    const size_t size =
+        sheddable == Sheddable::kNo
+            ? channel_->Send(type, id, request)
+            : channel_->Send(type | kSheddableFlag, id, QueueClock::StampOf(loop_.now()), request);
+    calls_size_ += size;
+    if (size > kBulkSize) last_bulk_sent_ = loop_.now();
+    return id;
+  }
 
   Channel::Receiver& AsReceiver() { return *this; }
   void Foresee(std::string_view frame, Channel::Distance distance) override;

@@ -69,6 +69,18 @@ struct RpcTest : testing::Test {
   std::vector<std::pair<Code, std::string>> results;
 };
 
+struct HintedEcho : Echo {
+  [[maybe_unused]] static constexpr bool kNeedsHints = true;
+};
+
+TEST_F(RpcTest, ACallThatNeedsItsHintsCountsOnlyAfterTheHandshake) {
+  for (const char* text : {"early", "late"}) {
+    Call(HintedEcho{{text}});
+    Settle();
+  }
+  EXPECT_THAT(results, ElementsAre(Pair(Code::kRetry, testing::_), Pair(Code::kOk, "late")));
+}
+
 TEST_F(RpcTest, RepliesFindTheirCallsInAnyOrder) {
   Call(Postpone{});
   Call(Echo{"second"});

@@ -21,6 +21,7 @@
 #include "node/loops.h"
 #include "node/memory_watch.h"
 #include "node/metrics.h"
+#include "node/readiness.h"
 #include "proxy/node/proxy_node.h"
 
 namespace weir::node {
@@ -74,6 +75,7 @@ class ComputeNode final : public Node {
                         [this](bool draining) { lease_holder_->SetReluctant(draining); });
     for (io::Loop* loop : lane_loops_) lease_holder_->lease_periods().Watch(*loop);
     lease_holder_->lease_periods().WatchDoor(door_);
+    readiness_.emplace(node.access, self);
     // Nobody is answered until the node takes writes, so that none takes it for ready too soon.
     absl::Status opened;
     loops_.Start(/*last=*/door_, [&] {
@@ -235,8 +237,11 @@ class ComputeNode final : public Node {
   std::unique_ptr<io::Listener> listener_;
   std::optional<RedisPort> redis_port_;
   MemoryWatch memory_watch_{door_, options_.node, budgets_.memory, budgets_.memory / 4};
-  MetricsServer metrics_{door_, ProcessKind::kCompute, options_.node.access.credentials,
-                         [this] { return redis_port_->Obstacle(); }};
+  std::optional<Readiness> readiness_;
+  MetricsServer metrics_{door_, ProcessKind::kCompute, options_.node.access.credentials, [this] {
+                           const std::string_view own = redis_port_->Obstacle();
+                           return own.empty() ? readiness_->Obstacle() : own;
+                         }};
   std::unique_ptr<control::Membership> membership_;
   std::optional<control::Controller> controller_;
   std::optional<HangWatch> hang_watch_;

@@ -10,7 +10,7 @@ class Gauges {
  public:
   Gauges();
 
-  void Update(std::map<RangeId, Claim>& claims);
+  void Update(std::map<RangeId, Claim>& claims, UnixMs now);
 
  private:
   Gauge::Part served_;
@@ -19,6 +19,8 @@ class Gauges {
   Gauge::Part lag_;
   Gauge::Part differing_;
   Gauge::Part followed_;
+  Gauge::Part read_only_;
+  Gauge::Part secondary_lag_;
 };
 
 }  // namespace weir::owner

@@ -55,14 +55,15 @@ void KeyUses::Past::NoteInterval(const Interval& interval) {
 }
 
 // They were noted in order, so it need look only at the latest.
-bool KeyUses::Past::HasInterval(const KeySpan& keys, Sender not_by, Instant since) const {
+auto KeyUses::Past::LastInterval(const KeySpan& keys, Sender not_by, Instant since) const
+    -> const Interval* {
   for (size_t age = 1; age <= intervals_.size(); ++age) {
     const Interval& interval =
         intervals_[(oldest_interval_ + intervals_.size() - age) % kIntervalCountMax];
     if (interval.time < since) break;
-    if (interval.sender != not_by && interval.span.view().Overlaps(keys)) return true;
+    if (interval.sender != not_by && interval.span.view().Overlaps(keys)) return &interval;
   }
-  return false;
+  return nullptr;
 }
 
 KeyUses::KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots,
@@ -208,7 +209,17 @@ bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
   if (write.slots.empty() || counts(past_.floor_)) return true;
   const auto slot_counts = [&](KeySlots::Key key) { return counts(lane_.slots_.UseOf(key)); };
   return std::ranges::any_of(write.slots, slot_counts) ||
-         (counts(past_.any_interval_) && past_.HasInterval(write.span.view(), sender, since));
+         (counts(past_.any_interval_) &&
+          past_.LastInterval(write.span.view(), sender, since) != nullptr);
+}
+
+Instant KeyUses::Range::LastUseNotBy(const Keys& keys, Sender sender) const {
+  if (past_.worked_out_at_ >= lane_.lease_periods_.confirmed()) return lane_.loop_.ExactNow();
+  Instant last = past_.floor_.LastNotBy(sender);
+  for (const KeySlots::Key key : keys.slots)
+    last = std::max(last, lane_.slots_.UseOf(key).LastNotBy(sender));
+  const Past::Interval* interval = past_.LastInterval(keys.span, sender, last);
+  return interval != nullptr ? interval->time : last;
 }
 
 bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {

@@ -74,6 +74,8 @@ class KeyUses {
    public:
     // Another lane may have served the keys until `time`, as was worked out at `now`.
     void NoteOtherOwner(Instant time, Instant now);
+    // Of any key, at any owner.
+    Instant used_at() const { return any_.LastNotBy(kNobody); }
 
    private:
     friend KeyUses;
@@ -85,7 +87,8 @@ class KeyUses {
     };
 
     void NoteInterval(const Interval& interval);
-    bool HasInterval(const KeySpan& keys, Sender not_by, Instant since) const;
+    // Null if there is none.
+    const Interval* LastInterval(const KeySpan& keys, Sender not_by, Instant since) const;
 
     Use any_;    // Of any key.
     Use floor_;  // Of all keys. It takes in the intervals that are forgotten.
@@ -218,6 +221,23 @@ class KeyUses::Range {
   // Nothing that waits may come between this and the append.
   Verdict Judge(const Place& place) const {
     return place == nullptr ? Verdict::kMayBeLogged : Judge(*place);
+  }
+  // Two guesses for a write that needs so much more time. The first is whether it will fall due
+  // meanwhile, on keys that others keep using. The second is whether it ends overdue, in a range
+  // that others use.
+  bool WillBeOvertaken(const Place& place, Duration needed) const {
+    return place != nullptr && lane_.loop_.now() < place->due &&
+           WasUsed(*place, place->due - needed);
+  }
+  bool IsSharedNearDue(const Place& place, Duration needed) const {
+    return place != nullptr && past_.any_.LastNotBy(place->sender) >= place->due - needed;
+  }
+  // For the part of a write whose due time only its home knows: no other sender has used the keys
+  // since then.
+  Instant LastUseNotBy(const Keys& keys, Sender sender) const;
+  // And at that home, for the latest of those.
+  static bool IsOvertakenBy(const Place& place, Instant use) {
+    return place != nullptr && use >= place->due;
   }
   // Keeps other senders off an overtaken write's keys for a while, so that it can come again with a
   // later due time. Otherwise one that always takes long would never be logged.

@@ -14,7 +14,7 @@ Duration Between(uint64_t from, uint64_t to) {
 }  // namespace
 
 std::optional<wire::Write> DatedBySilence(const wire::Write& write, const Replicator& log,
-                                          Lane& lane) {
+                                          Lane& lane, bool spans_groups) {
   const auto is_reached = [&](const std::string& node) {
     return std::ranges::count(write.unreached, node) == 0;
   };
@@ -24,7 +24,8 @@ std::optional<wire::Write> DatedBySilence(const wire::Write& write, const Replic
   const bool had_quorums =
       !silence || log.former_sets().QuorumsPassSince(
                       now + Between(lane.key_uses.clock().At(now), silence->began), is_reached);
-  if (had_quorums && log.state().votes().QuorumPasses(is_reached)) return std::nullopt;
+  if (!spans_groups && had_quorums && log.state().votes().QuorumPasses(is_reached))
+    return std::nullopt;
 
   wire::Write dated = write;
   const Duration overdue = silence ? Between(silence->due, write.deadline) : kLongAgo;

@@ -39,6 +39,7 @@ Reason reasons[] = {
     {Refusal::kLife, "life", "the memory nodes' clocks disagree too much to count a time to live"},
     {Refusal::kLane, "lane", "the key's owner is overloaded"},
     {Refusal::kOvertaken, "overtaken", wire::Write::kOvertaken},
+    {Refusal::kLocked, "locked", "a transaction across groups has kept it waiting for too long"},
 };
 
 Reason& ReasonFor(Refusal why) {

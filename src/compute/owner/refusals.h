@@ -24,6 +24,7 @@ enum class Refusal : uint8_t {
   kLife,
   kLane,
   kOvertaken,
+  kLocked,
 };
 
 // What the client is told. Empty for kNone.

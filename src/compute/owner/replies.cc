@@ -32,7 +32,7 @@ void Replies::Succeed(Item item, std::string_view body) {
     write_waits.Observe(wait);
     ++totals_.writes;
     totals_.late_writes += wait > wire::LaneTotals::kLateAfter ? 1 : 0;
-  } else {
+  } else if (call.type != wire::OwnerCall::kIntentBatch) {
     lookup_waits.Observe(wait);
   }
   Answer(call, item, Code::kOk, body);

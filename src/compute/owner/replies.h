@@ -49,7 +49,7 @@ class Replies {
  private:
   struct Call {
     bool is_batch() const {
-      return type == wire::OwnerCall::kWriteBatch || type == wire::OwnerCall::kGetBatch;
+      return type != wire::OwnerCall::kWrite && type != wire::OwnerCall::kGet;
     }
     bool writes() const {
       return type == wire::OwnerCall::kWriteBatch || type == wire::OwnerCall::kWrite;

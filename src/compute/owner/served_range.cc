@@ -12,6 +12,8 @@ namespace {
 
 using rpc::Code;
 
+constexpr size_t kWaitingReadSize = kKiB;
+
 Counter lookups("weir_owner_lookups_total", "Lookups served by owners");
 Counter pages("weir_owner_scan_pages_total", "Pages of scans served by owners");
 Counter splits("weir_owner_splits_total", "Split records appended");
@@ -58,7 +60,9 @@ ServedRange::ServedRange(Lane& lane, LaneQueues& queues, Replicator::Listener& l
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
       start_watch_(lane, log_, listener),
-      load_(lane.loop, lane.load_watch) {}
+      load_(lane.loop, lane.load_watch) {
+  log_.set_past(uses_.past());
+}
 
 // A stamp that a client got from a deposed owner is never ahead, but this lane may be the deposed
 // one.
@@ -72,21 +76,34 @@ bool ServedRange::RefuseIfForeign(To to, wire::Stamp at) {
 }
 
 template <class To, class Request>
-Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds) {
+Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds, Pass pass) {
   std::string key;
   if constexpr (requires { request.key; }) key = request.key;
-  return [this, &replies = lane_.replies, to, request = std::move(request),
+  return [this, &replies = lane_.replies, to, pass, request = std::move(request),
           bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
     if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
-      return replies.Fail(to, Code::kRetry, "the range's time could not be moved on");
+      return replies.Fail(to, Code::kRetry, "the range's time or a lock held the read up");
     }
     if constexpr (requires { request.key; }) request.key = key;
     if constexpr (std::same_as<Request, wire::Get>) {
-      Serve(to, request, Hash(key), Pass::kSecond);
+      Serve(to, request, Hash(key), pass);
     } else {
-      Serve(to, request, Pass::kSecond);
+      Serve(to, request, pass);
     }
   };
+}
+
+template <class To, class Request>
+void ServedRange::AwaitLocks(To to, const Request& request, Demand demand, Pass pass) {
+  const size_t size = kWaitingReadSize + Encoded(request).size();
+  if (!lane_.reads_memory.HasRoom(size))
+    return lane_.replies.Fail(to, Code::kBusy, "too many reads are waiting");
+  demand.rank = lane_.loop.WallTime();
+  Locks::Detach(locks().Await(
+      demand, [memory = Quota::Charge(lane_.reads_memory, size),
+               again = ServingAgain(to, request, log_.range().bounds, pass)](bool is_free) mutable {
+        again(is_free);
+      }));
 }
 
 void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
@@ -120,16 +137,23 @@ Reads<wire::Lookup>::Done ServedRange::CheckingUnexpired(Item to) {
 
 void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass) {
   using Confirm = Reads<wire::Lookup>::Confirm;
+  if (request.at == wire::kLatest && locks().Hides(request.key))
+    return AwaitLocks(to, request, {.keys = {{{.key = request.key}}}}, pass);
   lookups.Add();
   ++lane_.totals.reads;
   load_.CountRead(request.key);
   if (RefuseIfForeign(to, request.at)) return;
   if (request.unchanged &&
-      (request.at.epoch != log_.epoch() ||
+      (request.at.epoch != log_.epoch() || locks().Hides(request.key) ||
        writes_.keys().recent_keys().MayHaveChanged(hash, request.at.position))) {
     return lane_.replies.Fail(to, Code::kExpired, "the key may have changed");
   }
-  if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
+  Position at = request.at.position;
+  if (log_.state().secondary.follows() && request.at == wire::kLatest) [[unlikely]] {
+    at = ShownPosition(log_);
+    if (at == kHidden) return lane_.replies.Fail(to, Code::kRetry, kWhyHidden);
+  }
+  if (at != 0) log_.KeepReadable(at);
   Reads<wire::Lookup>::Recipient recipient = to;
   if (request.unchanged) {
     if (time_.has_deadlines() || log_.state().time != 0) recipient = CheckingUnexpired(to);
@@ -138,7 +162,7 @@ void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass p
   }
   queues_.lookups.Start(
       log_,
-      {.point = {.at = request.at.position},
+      {.point = {.at = at},
        .key = request.key,
        .presence_only = request.presence_only,
        .slack = writes_.SlackOf(hash)},
@@ -154,8 +178,14 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   const bool latest = request.at == wire::kLatest && request.snapshot == 0;
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
+  if (latest && request.party.value != wire::kBystander && locks().Hides(part))
+    return AwaitLocks(to, request, {.interval = part}, pass);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
-  if (latest) {
+  if (latest && request.as_loaded.value) reply.at.position = log_.commit();
+  if (latest && reply.at.position == kHidden)
+    return lane_.server.Fail(to, Code::kRetry, kWhyHidden);
+  const bool at_commit = latest && reply.at.position == log_.commit();
+  if (at_commit) {
     // Most scans end with their first page, and need not make flushes keep old versions.
     log_.floor().BeginRead(reply.at.position);
   } else if (request.snapshot == 0) {
@@ -165,16 +195,18 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   } else {
     return ExpireOnceConfirmed(to);
   }
+  // A backup pays several round trips for each page of its base.
+  const bool is_long = !latest || request.party.value == wire::kBystander;
   const wire::ReadRows read{
-      {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
+      {.at = reply.at.position}, part, request.limit, request.reverse, is_long};
   // A later owner may have closed the snapshot.
   const Confirm confirm = latest || request.snapshot != 0 ? Confirm::kYes : Confirm::kNo;
   const bool checks_time = latest && pass == Pass::kFirst && time_.AnyMayHavePassed();
   queues_.scans.Start(
       log_, read, confirm,
-      [this, &server = lane_.server, to, request, part, reply, latest,
+      [this, &server = lane_.server, to, request, part, reply, latest, at_commit,
        checks_time](const auto& result) mutable {
-        if (latest) log_.floor().EndRead(reply.at.position);
+        if (at_commit) log_.floor().EndRead(reply.at.position);
         if (!result.ok()) return server.Fail(to, result.code, result.body);
         if (checks_time) {
           const std::optional<UnixMs> first = FirstDeadline(result.reply, request.limit);
@@ -218,13 +250,42 @@ void ServedRange::ExpireOnceConfirmed(rpc::ReplyTo to) {
   });
 }
 
+bool ServedRange::MeetsLocks(rpc::ReplyTo to, const wire::Hold& request) {
+  const wire::Drain& drain = request.drain.value;
+  if (request.freeze) lock_waits_.EndDrain(drain.id);
+  if (locks().empty() && !request.drains()) return false;
+  LockWaits::Keys keys = LockWaits::KeysOf(request);
+  const bool are_locked = lock_waits_.AreLocked(keys);
+  if (request.drains()) {
+    const wire::Hold::Reply reply{.route = route(), .met_locks = {are_locked}};
+    lock_waits_.Await(std::move(keys), drain, [&server = lane_.server, to, reply](Code code) {
+      code == Code::kOk ? server.Reply(to, reply) : server.Fail(to, code);
+    });
+    return true;
+  }
+  if (are_locked && request.freeze) {
+    lane_.server.Fail(to, Code::kRetry, wire::Hold::kLocked);
+  } else if (are_locked) {
+    lock_waits_.Await(std::move(keys), {},
+                      [&server = lane_.server, to,
+                       again = ServingAgain(to, request, log_.range().bounds)](Code code) mutable {
+                        code == Code::kBusy ? server.Fail(to, code, wire::Hold::kLocked)
+                                            : again(code == Code::kOk);
+                      });
+  }
+  return are_locked;
+}
+
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
-  if (pass == Pass::kFirst && !request.route_only && !request.watch &&
+  if (pass == Pass::kFirst && !request.route_only && !request.watch && !request.drains() &&
       NeedsTimeToHold(request.freeze, request.stop)) {
     return AwaitTimeToHold(request.freeze, request.stop,
                            ServingAgain(to, request, log_.range().bounds));
   }
+  if (!request.route_only && (request.freeze || !request.watch) && MeetsLocks(to, request)) return;
   wire::Hold::Reply reply{stamp(), route()};
+  if (!request.route_only && reply.at.position == kHidden)
+    return lane_.server.Fail(to, Code::kRetry, kWhyHidden);
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
   reply.times = time_.TimesAtCommit(request.stop);
@@ -250,7 +311,8 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
   if (!Covers(pin, request.interval.Intersect(log_.range().bounds))) {
     if (RefuseIfForeign(to, request.at)) return;
     if (pin != nullptr || request.at == wire::kLatest ||
-        request.at.position < log_.floor().highest() ||
+        (request.at.position < log_.floor().highest() &&
+         request.at.position != PinnedPosition(log_)) ||
         log_.floor().ended_pins().MayHaveEnded(request.snapshot, request.at)) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
@@ -332,9 +394,13 @@ Descriptor ServedRange::Split(std::string_view key, bool reserved) {
   Descriptor child = log_.range();
   child.id = lane_.loop.Random() | RangeId{1} << 63;
   child.bounds.start = key;
+  const log::ByIntent<log::Intent> intents = log_.state().intents;
   log_.Append(log::Kind::kSplit, log::Split{key, child.id, reserved});
   log_.MarkUrgent();
   holds_.OnSplit(child.bounds.end);
+  for (const log::IntentId id : intents.ids()) {
+    if (!log_.state().intents.Has(id)) locks().OnClosed(intents.At(id), log_.appended());
+  }
   writes_.keys().watches().OnSplit(child.id, log_.appended());
   return child;
 }
@@ -359,11 +425,12 @@ wire::OwnedRange ServedRange::Report() const {
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
-                          .joinable = MayBeSealed(log_.state()),
+                          .joinable = IsJoinable(log_.state()),
                           .level = log_.state().level,
                           .time_lead_ms = time_.GuessLead(),
                           .time_lag_ms = time_.GuessLag(),
-                          .blocking_snapshot = pins_.Blocking()};
+                          .blocking_snapshot = pins_.Blocking(),
+                          .phase = {log_.state().secondary.phase}};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());
@@ -371,6 +438,7 @@ wire::OwnedRange ServedRange::Report() const {
   }
   if (const Follower* learner = log_.learner()) report.learner = learner->peer().name();
   report.differences = comparer_.differences();
+  report.stuck_transactions = {writes_.StuckTransactions()};
   return report;
 }
 

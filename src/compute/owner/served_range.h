@@ -5,17 +5,20 @@
 #include "compute/owner/feed/range_feed.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
+#include "compute/owner/reads/lock_waits.h"
 #include "compute/owner/reads/pins.h"
 #include "compute/owner/replication/reconfigurer.h"
 #include "compute/owner/replication/start_watch.h"
 #include "compute/owner/scrub/comparer.h"
+#include "compute/owner/secondary/secondary_range.h"
+#include "compute/owner/secondary/shown.h"
 #include "compute/owner/writes/writes.h"
 
 namespace weir::owner {
 
 // What the requests of all a lane's ranges wait in.
 struct LaneQueues {
-  explicit LaneQueues(Lane& lane) : lookups(lane), scans(lane) {}
+  explicit LaneQueues(Lane& lane) : writes(lane), lookups(lane), scans(lane) {}
 
   Writes::Shared writes;
   Reads<wire::Lookup> lookups;
@@ -33,6 +36,7 @@ class ServedRange {
     load_.CountWrite(write.steps.front().key);
     writes_.Submit(write);
   }
+  void Serve(const wire::IntentCall& ask) { writes_.coordinator().OnAsked(ask); }
   // A read that might show a key past its deadline is served again, once the time has committed.
   enum class Pass : bool { kFirst, kSecond };
   void Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass = Pass::kFirst);
@@ -69,28 +73,36 @@ class ServedRange {
   void Abort();
 
   KeyUses::Range& uses() { return uses_; }
+  Locks& locks() { return writes_.locks(); }
+  LockWaits& lock_waits() { return lock_waits_; }
   RangeTime& time() { return time_; }
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
   RangeFeed& feed() { return feed_; }
+  SecondaryRange& secondary() { return secondary_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
   uint64_t request_count() const { return load_.writes() + load_.reads(); }
 
  private:
-  wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }
+  wire::Stamp stamp() const { return {log_.epoch(), ShownPosition(log_)}; }
   template <class To>
   bool RefuseIfForeign(To to, wire::Stamp at);
   template <class Message>
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
   template <class Message>
   void ReplyOnceCommitted(rpc::ReplyTo to, Message reply, rpc::Code otherwise = rpc::Code::kRetry);
+  // True if the hold has been refused, or now waits.
+  bool MeetsLocks(rpc::ReplyTo to, const wire::Hold& request);
   void ExpireOnceConfirmed(rpc::ReplyTo to);
   Reads<wire::Lookup>::Done CheckingDeadline(Item to);
   Reads<wire::Lookup>::Done CheckingUnexpired(Item to);
   // The range must still have these bounds then.
   template <class To, class Request>
-  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds);
+  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds, Pass pass = Pass::kSecond);
+  // Serves the read again once no lock hides its keys.
+  template <class To, class Request>
+  void AwaitLocks(To to, const Request& request, Demand demand, Pass pass);
 
   Lane& lane_;
   LaneQueues& queues_;
@@ -99,12 +111,14 @@ class ServedRange {
   RangeTime time_;
   Writes writes_;
   Holds holds_;
+  LockWaits lock_waits_{lane_.loop, locks()};
   Pins pins_;
   Reconfigurer reconfigurer_;
   StartWatch start_watch_;
   LoadMeter load_;
   Comparer comparer_{lane_, log_};
   RangeFeed feed_{lane_, log_};
+  SecondaryRange secondary_{lane_, log_, time_, writes_, load_};
 };
 
 }  // namespace weir::owner

@@ -82,10 +82,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<WithShortLists<wire::WriteBatch>, wire::GetBatch>(rpc::Audience::kAll);
     Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
     Offer<wire::PreparePurge, wire::RecallCommit>(rpc::Audience::kTrusted);
+    Offer<wire::EnterPhase, wire::LoadRows>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
-    Offer<wire::Cover, wire::HotKeys>(rpc::Audience::kTrusted);
+    Offer<wire::Cover, wire::HotKeys, wire::IntentBatch>(rpc::Audience::kTrusted);
     Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
     lane_.server.Bound<wire::Get, wire::GetBatch, wire::Scan, wire::PollFeed, wire::ReadFeed>(
         loop, lane_.options.shares.connections);
@@ -177,9 +178,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   // For the requests that are about to look for their ranges. The lane may have been frozen since
   // its turn began.
-  void BeginLocating(size_t request_count) {
+  void BeginLocating(size_t request_count, bool for_clients = true) {
     lane_.loop.CountRequest(request_count);
-    standbys_.NoteRequest();
+    if (for_clients) standbys_.NoteRequest();
     located_at_ = lane_.loop.ExactNow();
     is_isolated_ = lane_.directory.isolation().HoldsAt(located_at_);
   }
@@ -187,7 +188,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   // Null if the request was parked, refused or redirected instead. Items have begun together.
   template <class To, class Request>
   ServedRange* Locate(To to, const Request& request, const Target& target) {
-    if constexpr (!std::same_as<To, ItemRequester>) BeginLocating(1);
+    // The cluster's own upkeep is no reason to beat to the standbys.
+    constexpr bool kIsUpkeep =
+        std::same_as<Request, wire::Confirm> || std::same_as<Request, wire::Split>;
+    if constexpr (!std::same_as<To, ItemRequester>) BeginLocating(1, !kIsUpkeep);
     ServedRange* range = FindServed(target);
     if (range == nullptr) range = LocateUnserved(to, request, target);
     if (range == nullptr || !is_isolated_) return range;
@@ -313,6 +317,19 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     });
   }
 
+  void Handle(Requester to, const wire::IntentBatch& batch) {
+    using Call = wire::IntentBatch::Item;
+    size_t count = 0;
+    if (!wire::ReadItems<Call>(batch.items, [&](const Call& /*call*/) { ++count; }))
+      return lane_.server.Fail(to, Code::kInvalid, "the batch is malformed");
+    BeginLocating(count);
+    Item item = lane_.replies.Open(to, wire::IntentBatch::kType, count);
+    std::ignore = wire::ReadItems<Call>(batch.items, [&](const Call& call) {
+      Take({item}, call);
+      ++item.index;
+    });
+  }
+
   // A single call is a batch of one, and so is an item that has waited.
   void Handle(Requester to, const WithShortLists<wire::Write>& call) {
     Handle(ItemRequester{lane_.replies.Open(to, wire::Write::kType, 1)}, call.request);
@@ -327,6 +344,36 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(ItemRequester to, const wire::Get& request) {
     BeginLocating(1);
     Take(to, request, Hash(request.key));
+  }
+
+  void Handle(ItemRequester to, const wire::IntentBatch::Item& request) {
+    BeginLocating(1);
+    Take(to, request);
+  }
+
+  void Take(ItemRequester to, const wire::IntentBatch::Item& request) {
+    using Kind = wire::IntentCall::Kind;
+    wire::IntentCall call;
+    if (!Decode(request.call, call) || !wire::DecodeOperations(call.operations, operations_) ||
+        !IsValid(call, operations_)) {
+      return lane_.replies.Fail(to, Code::kInvalid, "the call is malformed");
+    }
+    const HashedKey first = HashedKey::Of(operations_.front().key);
+    ServedRange* range = Locate(to, request, {first.key});
+    if (range == nullptr) return;
+    if (call.kind == Kind::kAsk) {
+      range->Serve(call);
+      return lane_.replies.Succeed(to, {});
+    }
+    if (call.kind == Kind::kPrepare && !range->uses().HasNotedWrite(to.noted)) {
+      const KeyUses::Keys keys = KeyUses::Keys::Of(operations_, first);
+      if (RefuseIfReserved(to, {&range, 1}, keys, call.sender)) return;
+      to.noted = located_at_;
+      if (range->uses().Note(keys, call.sender, to.noted, /*place=*/nullptr))
+        return lane_.key_uses.AwaitWitnesses(Keep(to, request), range->log().range().id);
+    }
+    Attempt write = Attempt::Of(to, call, request.call, operations_, first.hash);
+    range->Serve(write);
   }
 
   void Take(ItemRequester to, const wire::Get& request, uint64_t hash) {
@@ -357,6 +404,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       return RefuseInvalid(to, request, status);
     }
     Attempt write = Attempt::Of(to, request, operations_, hash);
+    if (wire::SpansGroups(operations_)) write.SpreadOut(KeyUses::SenderOf(request));
     Submit(to, request, write, KeyUses::Keys::Of(write.steps, write.first_key()));
   }
 
@@ -384,6 +432,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     BeginLocating(1);
     const std::span<const Operation> steps = long_write->operations;
     Attempt write = Attempt::Of(to, long_write->request, steps, Hash(steps.front().key));
+    if (long_write->spans_groups) {
+      write.SpreadOut(KeyUses::SenderOf(long_write->request));
+      return Submit(to, long_write->request, write,
+                    KeyUses::Keys::Of(write.steps, write.first_key()));
+    }
     write.long_write = long_write;
     Submit(to, long_write->request, write, *long_write->keys);
   }
@@ -399,7 +452,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     const Sender sender = KeyUses::SenderOf(request);
     if (sender != kNobody && write.writes()) {
       const std::optional<wire::Write> old =
-          request.unreached.empty() ? std::nullopt : DatedBySilence(request, range->log(), lane_);
+          request.unreached.empty()
+              ? std::nullopt
+              : DatedBySilence(request, range->log(), lane_, write.across != nullptr);
       write.place = uses.Enter(old ? *old : request, keys);
       if (old && uses.Judge(write.place) == KeyUses::Range::Verdict::kOvertaken)
         return RefuseOld(to, request, *range, write);
@@ -411,7 +466,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       if (RefuseIfReserved(to, {&range, 1}, keys, sender)) return;
       to.noted = located_at_;
     }
-    const bool meets = is_new && uses.Note(keys, sender, to.noted, write.place);
+    // Its coordinator waits for the witnesses in any case, once it has its votes.
+    const bool waits_later = write.across && sender != kNobody;
+    const bool meets = is_new && uses.Note(keys, sender, to.noted, write.place) && !waits_later;
     if (!meets && !lane_.key_uses.FollowsHeldWrite(request)) return range->Serve(write);
     lane_.key_uses.HoldWrite(write.long_write ? KeepLong(to, write.long_write) : Keep(to, request),
                              range->log().range().id, request, std::move(write.place), meets);
@@ -422,7 +479,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     write.place = nullptr;
     write.withdrawn = true;
     if (request.in_doubt) return range.Serve(write);
-    lane_.replies.Fail(to, Code::kBusy, "the node was out of touch with most of the key's copies");
+    lane_.replies.Fail(to, Code::kBusy, wire::Write::kOutOfTouch);
   }
 
   void Handle(Requester to, const wire::Extend& /*request*/) {
@@ -493,9 +550,26 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       lane_.server.Fail(to, Code::kInvalid, "the call of the feed is malformed");
       return nullptr;
     }
-    return RefuseIfLong(to, request.interval) || RefuseIfLong(to, key, kBoundSizeMax)
-               ? nullptr
-               : Locate(to, request, {key});
+    if (RefuseIfLong(to, request.interval) || RefuseIfLong(to, key, kBoundSizeMax)) return nullptr;
+    ServedRange* range = Locate(to, request, {key});
+    if (range == nullptr || !range->log().state().secondary.follows()) return range;
+    lane_.server.Fail(to, Code::kInvalid, "a secondary has no change feed until it is promoted");
+    return nullptr;
+  }
+
+  void Handle(Requester to, const wire::EnterPhase& request) {
+    if (RefuseIfLong(to, request.key) || RefuseIfLong(to, request.loaded.value_or(Bounds{})))
+      return;
+    if (ServedRange* range = Locate(to, request, {request.key}))
+      range->secondary().Serve(to, request);
+  }
+
+  void Handle(Requester to, const wire::LoadRows& request) {
+    if (request.interval.empty() || request.rows.size() > wire::LoadRows::kRowsSizeMax)
+      return lane_.server.Fail(to, Code::kInvalid, "the load is empty or too large");
+    if (RefuseIfLong(to, request.interval)) return;
+    if (ServedRange* range = Locate(to, request, {request.interval.start}))
+      range->secondary().Serve(to, request);
   }
 
   void Handle(Requester to, const wire::OpenFeed& request) {
@@ -735,7 +809,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       standbys_.NoteRequestCount(claim->id(), claim->serving()->request_count());
     }
     for (const auto& [start, claim] : serving_) RaiseLevel(*claim);
-    gauges_.Update(claims_);
+    gauges_.Update(claims_, Duration(lane_.loop.WallTime()) / 1ms);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
   }
 
@@ -771,7 +845,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (const RangeId id : sealed_) claims_.at(id).OnOtherServing();
     move_feed_.Publish({claim.serving()->route()});
     standbys_.Cover(claim.serving()->route());
-    standbys_.NoteRetryBytes(claim.id(), claim.serving()->log().retries().bytes());
+    standbys_.NoteRetryBytes(claim.id(), claim.serving()->log().state().tables_size());
     // It may have been split off that one.
     if (ServedRange* lower = FindServed({claim.bounds().start, /*below=*/true})) {
       standbys_.Cover(lower->route());

@@ -15,11 +15,6 @@ Denial DenyCall(const io::User& user) {
   return "user " + user.name + " has no permission for that call";
 }
 
-// The owner refuses a write that leaves its first key's group.
-bool OwnsGroupOf(const io::User& user, std::string_view key) {
-  return user.writable.CoversPrefix(GroupOf(key)) && user.readable.CoversPrefix(GroupOf(key));
-}
-
 Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
   const wire::Write& write = call.request;
   thread_local std::vector<Operation> first;
@@ -31,7 +26,8 @@ Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
     }
     return denial;
   }
-  if (!user.guarded && OwnsGroupOf(user, first.front().key)) return std::nullopt;
+  const auto is_allowed = [&](const Operation& step) { return !wire::DenySteps(user, {&step, 1}); };
+  if (!user.guarded && wire::AllOperations(write.operations, is_allowed)) return std::nullopt;
   std::vector<Operation> all;
   return wire::DecodeOperations(write.operations, all) ? wire::DenyTransaction(user, all)
                                                        : DenyCall(user);

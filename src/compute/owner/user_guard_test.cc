@@ -71,6 +71,15 @@ TEST_F(UserGuard, HoldsAGuardedUserToConditionsInItsOwnGroupToo) {
   EXPECT_FALSE(allows({{kEraseRange, "a1", "a2"}}));
 }
 
+TEST_F(UserGuard, ChecksEveryGroupOfATransaction) {
+  Buffer steps;
+  for (const char* key : {"a{1}x", "a{2}x"})
+    wire::EncodeOperation(steps, {Operation::Kind::kPut, key});
+  EXPECT_TRUE(Allows(wire::Write{.operations = steps.view()}));
+  wire::EncodeOperation(steps, {Operation::Kind::kPut, "x"});
+  EXPECT_FALSE(Allows(wire::Write{.operations = steps.view()}));
+}
+
 TEST_F(UserGuard, LetsAForbiddenWriteBeWithdrawn) {
   Buffer steps;
   wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = "x", .value = "v"});

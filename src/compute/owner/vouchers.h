@@ -49,7 +49,6 @@ class Vouchers {
             .answered = clock.Read(),
             .unreached = contact->unreached,
             .stranded = contact->stranded,
-            .is_narrow = {contact->is_narrow},
             .informed = {informed}};
   }
 

@@ -178,7 +178,8 @@ void Controller::Look() {
     load_listener_.emplace(thread_.loop(), [this] { Hasten(); });
     reach_ = Reach(options_.replace_after);
   }
-  inventories_wanted_ = inventories_wanted_ || unsettled_ || watchful_;
+  inventories_wanted_ =
+      inventories_wanted_ || unsettled_ || watchful_ || spent_notes_.awaits_marks();
   const bool with_inventories =
       woken || (inventories_wanted_ && now >= inventories_rest_until_ && !skips_inventories) ||
       now >= took_inventories_at_ + kIdleInventoryPause;
@@ -229,6 +230,7 @@ void Controller::Decide(const Survey& survey, std::span<const LoadSample> sample
   const bool was_hurried = std::exchange(hurried_, plan.hurried);
   WriteToEtcd(std::move(plan));
   RecordFeedRepair(*state);
+  RecordPhase(*state, survey);
   surveying_ = false;
   const Duration pause = woken_ ? kWokenPause : unsettled_ ? kUnsettledPause : kIdlePause;
   timer_.After(hurried_ || was_hurried ? kHurriedPause : std::max(rest, pause));
@@ -353,13 +355,25 @@ void Controller::EndSettledRecoveryOrders(const ClusterState& state, const Surve
   });
 }
 
-// `weir status` waits for this. If the write fails, the next look repeats it.
+// `weir status` waits for this.
 void Controller::RecordFeedRepair(const ClusterState& state) {
   const std::optional<std::string> disks = feed_keeper_->RepairedDisks();
-  if (writing_ || !state.record || !disks || *disks == state.feed_disks) return;
-  writing_ = true;
-  writer_.Submit([this, mark = Etcd::Entry{kFeedKey, FeedValue(*disks)}] {
-    etcd_.Commit({}, {&mark, 1}).IgnoreError();
+  if (state.record && disks && *disks != state.feed_disks) Record({kFeedKey, FeedValue(*disks)});
+}
+
+// For a recovery that finds no range served.
+void Controller::RecordPhase(const ClusterState& state, const Survey& survey) {
+  const log::Phase phase = LatestPhase(state, survey);
+  const bool is_news =
+      phase.read_only() != state.phase.read_only() || phase.primary != state.phase.primary;
+  if (state.record && is_news) Record({kPhaseKey, ToValue(phase)});
+}
+
+// If it is dropped or fails, the next look repeats it.
+void Controller::Record(Etcd::Entry entry) {
+  if (std::exchange(writing_, true)) return;
+  writer_.Submit([this, entry = std::move(entry)] {
+    etcd_.Commit({}, {&entry, 1}).IgnoreError();
     thread_.loop().Post([this] {
       writing_ = false;
       WriteToEtcd({});

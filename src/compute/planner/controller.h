@@ -44,6 +44,8 @@ class Controller {
   void Repair(const Repairs::Steps& steps);
   void EndSettledRecoveryOrders(const ClusterState& state, const Survey& survey);
   void RecordFeedRepair(const ClusterState& state);
+  void RecordPhase(const ClusterState& state, const Survey& survey);
+  void Record(Etcd::Entry entry);
   void Publish(const Route& route);
   void WriteToEtcd(Plan plan);
 

@@ -53,16 +53,21 @@ void FeedKeeper::Look(const ClusterState& state, const Survey& survey) {
   if (!nodes_) nodes_.emplace(loop_);
   members_ = state.members;
   listing_since_ = now;
-  ListFeedLogs(*nodes_, state, survey, [this](FeedLogs logs) { Plan(std::move(logs)); });
+  const FeedListing kind =
+      draining || !is_repaired_ || wants_files_ ? FeedListing::kFiles : FeedListing::kMerged;
+  ListFeedLogs(*nodes_, state, survey, kind,
+               [this, kind](FeedLogs logs) { Plan(std::move(logs), kind); });
 }
 
 std::optional<std::string> FeedKeeper::RepairedDisks() const {
   return is_repaired_ ? std::optional(DigestOf(disks_)) : std::nullopt;
 }
 
-void FeedKeeper::Plan(FeedLogs logs) {
+void FeedKeeper::Plan(FeedLogs logs, FeedListing kind) {
   is_whole_ = is_whole_ && logs.NarrowTo(disks_);
-  LogExtents sources = is_whole_ ? logs.AllFiles() : logs.draining;
+  wants_files_ = is_whole_ && logs.HasShortPositions();
+  LogExtents sources;
+  if (kind == FeedListing::kFiles) sources = is_whole_ ? logs.AllFiles() : logs.draining;
   for (auto& source : sources) {
     std::erase_if(source.second, [&](const wire::LogExtent& extent) {
       return damaged_.contains(KeyOf({source.first, extent}));
@@ -71,7 +76,7 @@ void FeedKeeper::Plan(FeedLogs logs) {
   plan_ = PlanFeedCopies(sources, logs).copies;
   const Instant now = loop_.ExactNow();
   const Duration took = now - *std::exchange(listing_since_, std::nullopt);
-  const bool is_idle = is_whole_ && plan_.empty();
+  const bool is_idle = is_whole_ && plan_.empty() && (kind == FeedListing::kFiles || !wants_files_);
   rests_until_ =
       now + (is_idle ? std::clamp(kIdleRestFactor * took, kIdleRestMin, kIdleRestMax) : kRest);
   CopyMore();

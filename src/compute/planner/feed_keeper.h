@@ -23,7 +23,7 @@ class FeedKeeper {
     return {copy.source, copy.extent.stream, copy.extent.start};
   }
   void NoteDisks(const ClusterState& state, const Survey& survey);
-  void Plan(FeedLogs logs);
+  void Plan(FeedLogs logs, FeedListing kind);
   void CopyMore();
   void OnCopied(const std::string& node, const FeedCopy& copy, rpc::Code code,
                 std::string_view detail);
@@ -37,7 +37,8 @@ class FeedKeeper {
 
   // Of the pass under way.
   std::optional<Instant> listing_since_;
-  bool is_whole_ = false;  // It takes on all files, and no copy has failed.
+  bool wants_files_ = false;  // The last listing had short positions.
+  bool is_whole_ = false;     // It takes on all files, and no copy has failed.
   std::map<std::string, Member> members_;
   FeedCopies plan_;
   std::set<std::string> copying_;

@@ -18,6 +18,8 @@ constexpr size_t kAdoptionsPerLookMax = 256;
 // A range that a standby has taken stays for so long, and until its lane has had no stall for so
 // long.
 constexpr Duration kCalmTime = 1s;
+// It does not return to a slower node, which would only lose it again.
+constexpr double kHomeWeightMin = 0.75;
 // The budget holds a move for each piece, or for this share of the ranges, and at least so many.
 constexpr size_t kBudgetDivisor = 3;
 constexpr size_t kBudgetSizeMin = 8;
@@ -36,6 +38,8 @@ constexpr size_t kSmallRangesPerPieceMax = 3;
 constexpr Duration kLoadSplitMemory = 10min;
 // For so long after a cut, its parts may still be on their way to their lanes.
 constexpr Duration kCuttingTime = 1s;
+// And their copies, unless the machines are slow.
+constexpr Duration kSpreadingTimeMax = 10s;
 // A lane tells of a load that is this many times its present one, and at least that.
 constexpr double kWatchFactor = 2;
 constexpr double kWatchedRateMin = 10'000;
@@ -133,6 +137,7 @@ struct Planner::Look {
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
     if (!view.served || !view.served->home || IsClosed(*view.served->home)) return std::nullopt;
+    if (slow_nodes.weight(view.served->home->node) < kHomeWeightMin) return std::nullopt;
     return LaneOf(*view.served->home);
   }
 
@@ -155,7 +160,7 @@ struct Planner::Look {
 Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey,
                      Instant etcd_heard_at, std::span<const LoadSample> samples) {
   // While a load is being spread, the lanes that wait for a few memory nodes are not the slow ones.
-  if (now >= cut_at_ + kCuttingTime && !replica_balancer_.is_relieving())
+  if (now >= cut_at_ + (replica_balancer_.is_relieving() ? kSpreadingTimeMax : kCuttingTime))
     slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
   Look look{now, etcd_heard_at, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
@@ -219,7 +224,8 @@ void Planner::UpdatePaces(const Look& look) {
         pace.owned_since = look.now;
         const bool was_given = std::exchange(pace.given_to, std::nullopt) == view.route.owner;
         const std::optional<size_t> lane = look.LaneOf(pace.route.owner);
-        if (lane && !was_given) losing_lanes.insert(*lane);
+        if (lane && (!was_given || slow_nodes_.shunned(pace.route.owner.node)))
+          losing_lanes.insert(*lane);
       }
       pace.route = view.route;
       pace.busy_until = {};
@@ -232,7 +238,7 @@ void Planner::UpdatePaces(const Look& look) {
   }
   const size_t size = std::max({kBudgetSizeMin, look.division->piece_count(),
                                 look.cluster_view.ranges.size() / kBudgetDivisor});
-  budget_.Observe(look.now, static_cast<double>(losing_lanes.size()) / look.lanes.size(), size);
+  budget_.Observe(look.now, losing_lanes.size(), look.lanes.size(), size);
   if (traffic_.surged()) budget_.Fill();
 }
 
@@ -421,6 +427,7 @@ void Planner::SplitRanges(Look& look) {
     look.plan.splits.push_back(std::move(split));
     ++step_count;
     paces_.at(view.id()).busy_until = look.now + kStepTime;
+    paces_.at(view.id()).given_to.reset();
   }
   look.plan.hurried = look.now < cut_at_ + kCuttingTime && (hurried || step_count > 0);
 }
@@ -447,8 +454,11 @@ void Planner::EvenOut(Look& look) {
       const RangeView& view = look.cluster_view.ranges[move.item];
       paces_.at(view.id()).moved_at = look.now;
       const LaneId& from = view.route.owner;
-      const char* why_closed = look.IsDrained(from) ? "to drain its node" : "as its node is slow";
-      Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
+      const bool is_slow = slow_nodes_.weight(from.node) < kHomeWeightMin;
+      Give(look, view, look.lanes[move.to_lane],
+           look.IsDrained(from) ? "to drain its node"
+           : is_slow            ? "as its node is slow"
+                                : reason);
       look.evens_out = true;
     }
     return !moves.empty();
@@ -489,7 +499,9 @@ std::vector<LaneBalancer::Move> Planner::EvenByLoad(const Look& look, size_t cou
     return !is_cutting || look.now < paces_.at(view.id()).reshaped_at + kCuttingTime;
   };
   const LaneBalancer balancer = Weigh(look, nullptr, may_move);
-  const double relative_tolerance = Tolerance(traffic_);
+  const bool needs_room = is_cutting || !slow_nodes_.have_room();
+  const double relative_tolerance =
+      std::max(Tolerance(traffic_), needs_room ? 0 : budget_.tolerance());
   const double tolerance = relative_tolerance * balancer.MeanLoad();
   if (!balancer.IsUneven(tolerance)) return {};
   if (is_cutting || balancer.IsUneven(kToleranceMax * balancer.MeanLoad()))
@@ -531,27 +543,35 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
   // The unit is the mean range.
   const auto range_count = static_cast<double>(look.cluster_view.ranges.size());
   const double idle_weight = std::max(kIdleWeight, 1 - traffic_.total_share());
-  const double fair_load =
-      spread == nullptr && traffic_.informed() ? range_count / look.open_lane_count : 0;
+  double weight_sum = 0;
   for (const LaneId& lane_id : look.lanes) {
-    balancer.AddLane(lane_id.node, look.IsClosed(lane_id),
-                     {strain_.strained(lane_id), strain_.handicap(lane_id) * fair_load});
+    if (!look.IsClosed(lane_id)) weight_sum += slow_nodes_.weight(lane_id.node);
+  }
+  const double fair_load = spread == nullptr && traffic_.informed() ? range_count / weight_sum : 0;
+  for (const LaneId& lane_id : look.lanes) {
+    const double handicap =
+        std::max(strain_.handicap(lane_id), 1 - slow_nodes_.weight(lane_id.node));
+    const bool is_closed = look.IsClosed(lane_id);
+    balancer.AddLane(lane_id.node, is_closed,
+                     {strain_.strained(lane_id), is_closed ? 0 : handicap * fair_load});
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];
-    // An orphan, or a range with a standby, weighs on the lane that will get it back, if any.
+    const Pace& pace = paces_.at(view.id());
+    // A range weighs on the lane that is to get it, or to get it back, if any.
     const auto home = look.HomeOf(view);
+    const LaneId& taker = view.takers.empty() ? view.route.owner : view.takers.front();
     const auto lane =
-        home ? home : look.LaneOf(view.takers.empty() ? view.route.owner : view.takers.front());
+        home ? home
+             : look.LaneOf(look.now < pace.busy_until ? pace.given_to.value_or(taker) : taker);
     if (!lane) continue;
     const std::vector<std::string>& replicas = view.route.range.replicas;
-    const Pace& pace = paces_.at(view.id());
     // A learner would have to start again.
     const bool movable =
         !home && CanMove(look, view) &&
         (look.IsDrained(view.route.owner) ||
-         (view.served->learner.empty() && look.now >= pace.moved_at + kTimeBetweenMoves &&
-          !look.state.IsAssigned(view.bounds())));
+         (view.served->learner.empty() && !look.state.IsAssigned(view.bounds()) &&
+          (look.IsClosed(view.route.owner) || look.now >= pace.moved_at + kTimeBetweenMoves)));
     const double load = spread != nullptr ? range_count * spread->PartIn(view.bounds())
                         : traffic_.informed()
                             ? idle_weight + range_count * traffic_.share(view.id())
@@ -603,8 +623,10 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     // Copies are placed to suit their owners, so those settle first.
     if (!is_new_tail && (look.plan.hurried || look.evens_out)) continue;
     const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
-    candidates.push_back(
-        {&view, is_new_tail, look.now - pace.owned_since, has_laggard, !traffic_.idle()});
+    // While owners keep changing, copies that followed them would never arrive.
+    const bool stays = budget_.tolerance() <= kPieceToleranceMax;
+    candidates.push_back({&view, is_new_tail, stays ? look.now - pace.owned_since : 0ns,
+                          has_laggard, !traffic_.idle()});
   }
   return candidates;
 }

@@ -252,9 +252,9 @@ TEST(Planner, NorDoAscendingKeysThatStayInUseForAWhile) {
   trial.Form().Run(2s, ascend);
   // A sample cannot tell them from a surge, so they are cut up once.
   const size_t count = trial.ranges.size();
-  EXPECT_LE(count, 40);
+  EXPECT_LE(count, 2 * 16 + 1) << "two for each lane, and the rest";
   trial.Run(120s, ascend);
-  EXPECT_LE(trial.ranges.size(), count + 2);
+  EXPECT_LE(trial.ranges.size(), count);
 }
 
 TEST(Planner, AWanderingHotSpotMakesABoundedNumberOfRanges) {

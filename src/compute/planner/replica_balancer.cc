@@ -44,6 +44,11 @@ constexpr Duration kTimeBetweenDearSearches = 2s;
 // nothing.
 constexpr double kDearLoadShareMin = 0.5;
 
+// Every compute node hears of each move, and small copies move quickly. So the more memory nodes
+// there are, the fewer ranges move such copies at once: this many, divided by their number.
+constexpr size_t kCheapMovesTimesNodes = 8192;
+constexpr size_t kCheapMovesMin = 16;
+
 // A new copy stays for this long. Small ones would otherwise follow every swing of the large.
 constexpr Duration kCooldown = 10s;
 
@@ -147,7 +152,8 @@ class ReplicaBalancer::Search {
         });
   }
 
-  // Both nodes stay so near their shares that this leaves nothing to even out.
+  // Both nodes stay so near their shares that this leaves nothing to even out. Evening out needs
+  // a gap of one copy more than its slack, and a little of that is used too.
   void CutLinks() {
     seeks_dear_ = now_ >= replica_balancer_.next_dear_search_;
     if (seeks_dear_) replica_balancer_.next_dear_search_ = now_ + kTimeBetweenDearSearches;
@@ -168,6 +174,7 @@ class ReplicaBalancer::Search {
       return std::tie(fit, affinity, owner.node, owner.lane, gain);
     });
     for (const Swap& found : swaps.list) {
+      if (MustWait(*found.range)) continue;
       const std::optional<Swap> swap = Best(*found.range, *found.from, swaps.wanted);
       if (!swap) continue;
       Arrivals& arrivals = replica_balancer_.arrivals_[std::string(swap->to->name)];
@@ -179,6 +186,13 @@ class ReplicaBalancer::Search {
   }
 
  private:
+  bool MustWait(const Range& range) const {
+    const auto& moves = replica_balancer_.moves_;
+    return range.bytes <= kCheapBytesMax && !moves.contains(range.view->id()) &&
+           moves.size() >=
+               std::max(kCheapMovesTimesNodes / placement_.nodes().size(), kCheapMovesMin);
+  }
+
   bool MayFollowOwner(const Range& range) const {
     if (range.bytes <= kCheapBytesMax) return range.owned_for >= kOwnerSettlingTime;
     return seeks_dear_ && range.owned_for >= kDearSettlingTime &&
@@ -204,7 +218,9 @@ class ReplicaBalancer::Search {
   // Whether the node does not overshoot its share when it gains the copy, or with -1, loses it.
   static bool StaysNearShare(const Range& range, const Node& node, int sign) {
     const RelativeLoad& own = range.relative_load;
-    return sign * (own.Rate(node.relative_load) - 1) + own.Rate(own) <= kLastingSlack / 2;
+    const double size = own.Rate(own);
+    const double gap_max = kLastingSlack + std::min(size, kLastingSlack / 3);
+    return sign * (own.Rate(node.relative_load) - 1) + size <= gap_max / 2;
   }
 
   // A move that parts two copies in one zone may fill its node as far as a repair.
@@ -253,6 +269,7 @@ class ReplicaBalancer::Search {
   Swaps Find(absl::FunctionRef<bool(const Range&, const Node& from)> may_leave, Wanted wanted) {
     Swaps swaps{.wanted = std::move(wanted)};
     for (Range& range : ranges_) {
+      if (MustWait(range)) continue;
       for (size_t i = 0; i < kReplicaCount; ++i) {
         const Node& from = *range.nodes[i];
         if (&from != range.members[i] || !may_leave(range, from)) continue;

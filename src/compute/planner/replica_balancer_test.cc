@@ -20,7 +20,8 @@ struct Spread : Trial {
 
   // In steps of the golden ratio, which is as smooth as a real load of that rate.
   void RunUniform(Duration time) {
-    Run(time, [&] { return Key((last_key += 618'033'989) % kKeyCount); });
+    uint64_t key = 0;
+    Run(time, [&] { return Key((key += 618'033'989) % kKeyCount); });
   }
 
   size_t CopiesDuring(const std::function<void()>& run) {
@@ -28,8 +29,6 @@ struct Spread : Trial {
     run();
     return copy_count - before;
   }
-
-  uint64_t last_key = 0;
 };
 
 auto AllNear(double tolerance) {
@@ -86,7 +85,8 @@ TEST(ReplicaBalancer, CopiesDoNotChaseADriftingLoad) {
   trial.Fill(120).Run(30s);
   uint64_t front = 0;
   const auto drift = [&] { return Trial::Key((front += 2000) + trial.random() % 10'000'000); };
-  trial.Run(15s, drift);  // It passes for a surge twice.
+  // At first it cannot be told from a surge, and a quarter of the copies may move.
+  EXPECT_LE(trial.CopiesDuring([&] { trial.Run(10s, drift); }), 90);
   EXPECT_LT(trial.CopiesDuring([&] { trial.Run(60s, drift); }), 10);
 }
 

@@ -8,32 +8,39 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
-constexpr Seconds kSmoothingTime = 10s;
+constexpr double kRoundTripSeconds = 1;
+constexpr double kBusySeconds = 10;
 // So that one stall does not make a node slow.
-constexpr Milliseconds kRiseMax = 30ms;
-// A node is slow beyond so many times the median round trip, if that makes most of its writes
-// late. Short of that, its load costs the others more than it costs this one.
-constexpr double kMedianFactor = 2;
-constexpr double kSlowMsMin = 20;
-constexpr double kWellMsMin = 4;
-// At most one node in so many, which adds a ninth to the others' load.
-constexpr size_t kNodesPerShunned = 10;
-// No node is added once the median one is this busy, and all return if it is that busy.
-constexpr double kBusyShareToShunMax = 0.5;
+constexpr double kRiseMsMax = 20;
+// A node is slow beyond so many times the usual round trip, if that makes some of its writes late.
+constexpr double kSlowFactor = 1.8;
+constexpr double kSlowMsMin = 11;
+// At twice that round trip, its weight falls to a third in the first time. It needs the second to
+// rise from 0 to 1.
+constexpr double kFallSeconds = 1;
+constexpr double kRiseSeconds = 90;
+constexpr double kShunnedWeight = 0.15;
+// The nodes that are well get neither more than the first times an even load, nor busier than the
+// second.
+constexpr double kLoadFactorMax = 1.6;
 constexpr double kBusyShareMax = 0.6;
-// Until a node may give its place to another, and until it returns anyway if it seems well.
-constexpr Duration kShunTimeMin = 2min;
-constexpr Duration kShunTime = 5min;
-constexpr Duration kRestTime = 20s;
+constexpr double kRoomyBusyShare = 0.5;
+// The weights are raised to that in such steps.
+constexpr double kStep = 1.02;
+constexpr double kWeightMin = 0.01;
+// With fewer nodes, those that took one's load would stall in their turn.
+constexpr size_t kNodeCountMin = 10;
 
 }  // namespace
 
-bool SlowNodes::shunned(const std::string& node) const {
+double SlowNodes::weight(const std::string& node) const {
   const auto found = nodes_.find(node);
-  return found != nodes_.end() && found->second.shunned_at;
+  return found == nodes_.end() ? 1 : found->second.weight;
 }
 
-void SlowNodes::Measure(Instant now, const ClusterState& state, const Survey& survey) {
+bool SlowNodes::shunned(const std::string& node) const { return weight(node) < kShunnedWeight; }
+
+void SlowNodes::Measure(const ClusterState& state, const Survey& survey, double seconds) {
   struct Sample {
     Milliseconds round_trip{};
     Milliseconds survey{};
@@ -42,74 +49,63 @@ void SlowNodes::Measure(Instant now, const ClusterState& state, const Survey& su
   std::map<std::string, Sample> samples;
   for (const LaneAnswer& lane : survey.lanes) {
     const std::string& name = lane.lane_id.node;
-    if (lane.refused || !state.leases.contains(name) || state.IsDraining(name)) continue;
+    if (!lane.reply || !state.leases.contains(name) || state.IsDraining(name)) continue;
     auto& [round_trip, delay, busy_share] = samples[name];
-    if (lane.reply) busy_share = std::max(busy_share, lane.reply->busy_percent / 100.0);
-    delay = std::max<Milliseconds>(delay, lane.reply ? lane.delay : Duration::max());
-    if (lane.reply)
-      round_trip = std::max<Milliseconds>(round_trip, lane.reply->round_trip_us * 1us);
+    round_trip = std::max<Milliseconds>(round_trip, lane.reply->round_trip_us * 1us);
+    delay = std::max<Milliseconds>(delay, lane.delay);
+    busy_share = std::max(busy_share, lane.reply->busy_percent / 100.0);
   }
-  std::erase_if(nodes_, [&](const auto& entry) { return !samples.contains(entry.first); });
-  const Seconds elapsed = std::min<Duration>(now - std::exchange(observed_at_, now), 1s);
-  const double weight = 1 - std::exp(-elapsed / kSmoothingTime);
-  const auto smooth = [&](double& mean_ms, Milliseconds sample) {
-    mean_ms += weight * std::min(sample.count() - mean_ms, kRiseMax.count());
-  };
+  std::erase_if(nodes_, [&](const auto& entry) {
+    return !state.leases.contains(entry.first) || state.IsDraining(entry.first);
+  });
   for (const auto& [name, sample] : samples) {
     Node& node = nodes_[name];
-    node.in_use = sample.round_trip > 0ms && !node.shunned_at;
-    if (node.in_use) smooth(node.round_trip_ms, sample.round_trip);
-    node.busy_share = std::lerp(node.busy_share, sample.busy_share, weight);
-    smooth(node.survey_ms, sample.survey);
+    node.in_use = sample.round_trip > 0ms;
+    const double rise =
+        (node.in_use ? sample.round_trip : sample.survey).count() - node.round_trip_ms;
+    node.round_trip_ms += (1 - std::exp(-seconds / kRoundTripSeconds)) * std::min(rise, kRiseMsMax);
+    node.busy_share =
+        std::lerp(sample.busy_share, node.busy_share, std::exp(-seconds / kBusySeconds));
   }
 }
 
-double SlowNodes::Median(double Node::* figure) const {
-  std::vector<double> figures;
+// Over half of the nodes may be slow at once.
+double SlowNodes::UsualRoundTripMs() const {
+  std::vector<double> times;
   for (const auto& [name, node] : nodes_) {
-    if (node.in_use) figures.push_back(node.*figure);
+    if (node.in_use) times.push_back(node.round_trip_ms);
   }
-  std::ranges::sort(figures);
-  return figures.empty() ? 0 : figures[figures.size() / 2];
+  std::ranges::sort(times);
+  return times.empty() ? 0 : times[times.size() / 3];
+}
+
+double SlowNodes::Mean(double Node::* figure) const {
+  double sum = 0;
+  for (const auto& [name, node] : nodes_) sum += node.*figure;
+  return sum / static_cast<double>(std::max<size_t>(nodes_.size(), 1));
 }
 
 void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& survey,
                         bool has_headroom) {
-  Measure(now, state, survey);
-  const double slow_ms = std::max(kSlowMsMin, kMedianFactor * Median(&Node::round_trip_ms));
-  const double well_ms = std::max(kWellMsMin, Median(&Node::survey_ms));
-  const double busy_share = Median(&Node::busy_share);
-  has_headroom &= busy_share <= kBusyShareMax;
-  const size_t count_max = has_headroom ? nodes_.size() / kNodesPerShunned : 0;
-  size_t count = 0;
-  Node* slowest = nullptr;
-  Node* best_shunned = nullptr;
+  const double seconds = std::min<Seconds>(now - std::exchange(observed_at_, now), 1s).count();
+  Measure(state, survey, seconds);
+  const double busy_share = Mean(&Node::busy_share);
+  have_room_ = has_headroom && busy_share <= kRoomyBusyShare;
+  const double slow_ms = std::max(kSlowMsMin, kSlowFactor * UsualRoundTripMs());
   for (auto& [name, node] : nodes_) {
-    if (!node.shunned_at) {
-      const double bar_ms = slowest != nullptr ? slowest->round_trip_ms : slow_ms;
-      if (node.in_use && node.round_trip_ms > bar_ms) slowest = &node;
-    } else if (now >= *node.shunned_at + kShunTime && node.survey_ms <= well_ms) {
-      node = {.survey_ms = node.survey_ms};
-    } else {
-      ++count;
-      if (now < *node.shunned_at + kShunTimeMin && has_headroom) continue;
-      if (best_shunned == nullptr || node.survey_ms < best_shunned->survey_ms) best_shunned = &node;
+    const double excess = node.round_trip_ms / slow_ms - 1;
+    if (excess <= 0 || !has_headroom) {
+      node.weight =
+          std::min(node.weight + seconds / (has_headroom ? kRiseSeconds : kBusySeconds), 1.0);
+    } else if ((node.in_use || shunned(name)) && nodes_.size() >= kNodeCountMin) {
+      node.weight *= std::exp(-excess * seconds / kFallSeconds);
     }
   }
-  if (best_shunned != nullptr) {
-    const bool yields = count == count_max && slowest != nullptr &&
-                        (best_shunned->survey_ms <= well_ms ||
-                         slowest->round_trip_ms > kMedianFactor * best_shunned->round_trip_ms);
-    if (yields || count > count_max) {
-      *best_shunned = {.survey_ms = best_shunned->survey_ms};
-      --count;
-    }
-  }
-  // If the rest could not carry the load, shunning again at once would only overload them again.
-  if (!has_headroom) rests_until_ = now + kRestTime;
-  if (slowest != nullptr && count < count_max && now >= rests_until_ &&
-      busy_share <= kBusyShareToShunMax) {
-    slowest->shunned_at = now;
+  // By a factor, so that the slowest gain the least.
+  const double mean_min = std::clamp(busy_share / kBusyShareMax, 1 / kLoadFactorMax, 1.0);
+  while (!nodes_.empty() && Mean(&Node::weight) < mean_min) {
+    for (auto& [name, node] : nodes_)
+      node.weight = std::clamp(kStep * node.weight, kWeightMin, 1.0);
   }
 }
 

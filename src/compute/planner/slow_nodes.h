@@ -5,35 +5,41 @@
 
 namespace weir::control {
 
-// Finds the compute nodes whose round trips to memory nodes take far longer than the others', as on
-// a crowded host. A few such nodes have nearly all of a cluster's late writes, so they are shunned:
-// they get no ranges while the rest can carry the load.
+// Gives each compute node a weight: how much load it should get, against a node that is well.
 //
-// Each change scatters ranges, and a node without ranges looks quicker than it is. So one returns
-// only after minutes, or sooner if it is needed or a slower one needs its place.
+// A node whose round trips to memory nodes take far longer than the others', as on a crowded host,
+// has most of a cluster's late writes. Its weight falls for as long as that lasts, the faster the
+// slower it is, and otherwise rises slowly. The weights together stay high enough for the nodes
+// that are well to carry the rest. See journal/slow-spells.md.
 class SlowNodes {
  public:
   // `has_headroom` says that most lanes keep up with their input.
   void Observe(Instant now, const ClusterState& state, const Survey& survey, bool has_headroom);
+
+  // From 0 to 1.
+  double weight(const std::string& node) const;
+  // It should have no ranges.
   bool shunned(const std::string& node) const;
+  // Whether most nodes could take more load.
+  bool have_room() const { return have_room_; }
 
  private:
-  // The figures are smoothed.
   struct Node {
-    double round_trip_ms = 0;  // As of when it last had requests.
-    double survey_ms = 0;
-    double busy_share = 0;  // Of its busiest lane.
+    // These two are smoothed.
+    double round_trip_ms = 0;  // While it has no requests, that of its surveys.
+    double busy_share = 0;     // Of its busiest lane.
     bool in_use = false;
-    std::optional<Instant> shunned_at;
+    double weight = 1;
   };
 
-  void Measure(Instant now, const ClusterState& state, const Survey& survey);
-  // Over the nodes that are in use and not shunned; 0 if there is none.
-  double Median(double Node::* figure) const;
+  void Measure(const ClusterState& state, const Survey& survey, double seconds);
+  // Of a node that is well; 0 if none is in use.
+  double UsualRoundTripMs() const;
+  double Mean(double Node::* figure) const;
 
   std::map<std::string, Node> nodes_;
   Instant observed_at_;
-  Instant rests_until_;
+  bool have_room_ = true;
 };
 
 }  // namespace weir::control

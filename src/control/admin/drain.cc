@@ -60,7 +60,7 @@ absl::Status CheckRoom(const Access& access, const Console& console, const std::
 
 // What a node still owns, holds or witnesses, or is about to.
 Progress Remains(const Console& console, const std::string& node) {
-  std::set<RangeId> ranges;
+  std::set<RangeId> ranges = RangesWitnessedBy(node, console.cluster_view(), console.survey());
   // The cluster view leaves out obsolete ranges, whose copies may be the last of some keys.
   if (const wire::Inventory::Reply* inventory = console.survey().FindInventory(node)) {
     const std::vector<Bounds> gaps = Gaps(console.cluster_view());
@@ -73,15 +73,20 @@ Progress Remains(const Console& console, const std::string& node) {
   Progress left;
   for (const RangeView& view : console.cluster_view().ranges) {
     const std::string learner = view.served != nullptr ? view.served->learner : "";
-    if (ReliesOnWitness(view, console.survey(), node) || view.route.owner.node == node ||
-        std::ranges::count(view.takers, node, &LaneId::node) > 0 || view.HasMember(node) ||
-        learner == node || ranges.contains(view.id())) {
+    if (view.route.owner.node == node || std::ranges::count(view.takers, node, &LaneId::node) > 0 ||
+        view.HasMember(node) || learner == node || ranges.contains(view.id())) {
       ranges.insert(view.id());
       left.copying = left.copying || !learner.empty();
     }
   }
   left.ranges = ranges.size();
   return left;
+}
+
+bool KeepsNotesOfJoinedRanges(const Console& console, const std::string& node) {
+  std::set<RangeId> ranges = RangesWitnessedBy(node, console.cluster_view(), console.survey());
+  for (const RangeView& view : console.cluster_view().ranges) ranges.erase(view.id());
+  return !ranges.empty();
 }
 
 // Only the node itself can say that it has nothing left.
@@ -148,8 +153,14 @@ absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
   tell(node + " is draining.");
   Witness witness(console, node, tell);
   int empty_looks = 0;
+  bool told_of_notes = false;
   WEIR_TRY(Follow(access, console, "Draining it", tell, [&]() -> absl::StatusOr<Progress> {
     Progress left = Remains(console, node);
+    if (KeepsNotesOfJoinedRanges(console, node) && !std::exchange(told_of_notes, true)) {
+      tell(
+          "It keeps notes of joined ranges until every memory node that is not declared lost "
+          "answers, and has left its mark in etcd.");
+    }
     // Its ranges can move on without it.
     const absl::Status heard = witness.Check();
     if (left.ranges == 0 || !absl::IsAborted(heard)) WEIR_TRY(heard);

@@ -74,6 +74,7 @@ struct Listing {
   NodeClient& nodes;
   absl::AnyInvocable<void(FeedLogs)> done;
   bool heeds_excuses = false;
+  bool merged = false;
   FeedLogs logs;
   size_t unanswered_count = 1;
 
@@ -84,22 +85,25 @@ struct Listing {
 
 void ListPages(const std::shared_ptr<Listing>& listing, const io::Endpoint& endpoint,
                LogExtents& group, uint64_t after) {
-  listing->nodes.Call(endpoint, wire::ListLogFiles{after}, [=, &group](const auto& result) {
-    const wire::ListLogFiles::Reply& page = result.reply;
-    if (!result.ok()) {
-      group.erase(endpoint.node);
-      listing->logs.silent.insert(endpoint.node);
-      return listing->CountDown();
-    }
-    if (page.has_unstored) listing->logs.storing.insert(endpoint.node);
-    FeedLogs& logs = listing->logs;
-    for (const LogExtent& file : page.damaged.value) logs.damaged[endpoint.node].push_back(file);
-    if (listing->heeds_excuses)
-      std::ranges::copy(page.excused.value, std::back_inserter(logs.excused[endpoint.node]));
-    if (page.room.value) logs.room[endpoint.node] = *page.room.value;
-    std::ranges::copy(page.extents, std::back_inserter(group[endpoint.node]));
-    page.extents.empty() ? listing->CountDown() : ListPages(listing, endpoint, group, page.last);
-  });
+  listing->nodes.Call(
+      endpoint, wire::ListLogFiles{after, {listing->merged}}, [=, &group](const auto& result) {
+        const wire::ListLogFiles::Reply& page = result.reply;
+        if (!result.ok()) {
+          group.erase(endpoint.node);
+          listing->logs.silent.insert(endpoint.node);
+          return listing->CountDown();
+        }
+        if (page.has_unstored) listing->logs.storing.insert(endpoint.node);
+        FeedLogs& logs = listing->logs;
+        for (const LogExtent& file : page.damaged.value)
+          logs.damaged[endpoint.node].push_back(file);
+        if (listing->heeds_excuses)
+          std::ranges::copy(page.excused.value, std::back_inserter(logs.excused[endpoint.node]));
+        if (page.room.value) logs.room[endpoint.node] = *page.room.value;
+        std::ranges::copy(page.extents, std::back_inserter(group[endpoint.node]));
+        page.extents.empty() ? listing->CountDown()
+                             : ListPages(listing, endpoint, group, page.last);
+      });
 }
 
 }  // namespace
@@ -126,6 +130,29 @@ bool FeedLogs::NarrowTo(const FeedDisks& disks) {
   return true;
 }
 
+bool FeedLogs::HasShortPositions() const {
+  struct Step {
+    int files = 0;
+    int keepers = 0;
+  };
+  std::map<std::pair<log::StreamId, Position>, Step> steps;
+  const auto add = [&](const LogExtent& extent, int Step::* count) {
+    ++(steps[{extent.stream, extent.start}].*count);
+    --(steps[{extent.stream, extent.end}].*count);
+  };
+  for (const auto& [node, files] : AllFiles()) {
+    for (const LogExtent& file : files) add(file, &Step::files);
+  }
+  for (const auto& [node, keeper] : KeepersOf(*this)) {
+    for (const LogExtent& extent : keeper.coverage.Extents()) add(extent, &Step::keepers);
+  }
+  Step sum;
+  return std::ranges::any_of(steps, [&](const auto& step) {
+    sum = {sum.files + step.second.files, sum.keepers + step.second.keepers};
+    return sum.files > 0 && std::cmp_less(sum.keepers, wire::kReplicaCount);
+  });
+}
+
 size_t FeedLogs::CountOwed(const std::string& node) const {
   const auto files = draining.find(node);
   if (files == draining.end()) return 1;
@@ -142,9 +169,9 @@ LogExtents FeedLogs::AllFiles() const {
 }
 
 void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& survey,
-                  absl::AnyInvocable<void(FeedLogs)> done) {
-  const auto listing =
-      std::make_shared<Listing>(Listing{nodes, std::move(done), RepairsAlways(state)});
+                  FeedListing kind, absl::AnyInvocable<void(FeedLogs)> done) {
+  const auto listing = std::make_shared<Listing>(
+      Listing{nodes, std::move(done), RepairsAlways(state), kind == FeedListing::kMerged});
   FeedLogs& logs = listing->logs;
   for (const auto& [name, member] : state.members) {
     if (member.role != Role::kMemory || member.lost) continue;
@@ -159,10 +186,10 @@ void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& su
   listing->CountDown();
 }
 
-FeedLogs ListFeedLogs(Console& console) {
+FeedLogs ListFeedLogs(Console& console, FeedListing kind) {
   std::optional<FeedLogs> logs;
   console.loop().RefreshClock();
-  ListFeedLogs(console.node_client(), console.state(), console.survey(),
+  ListFeedLogs(console.node_client(), console.state(), console.survey(), kind,
                [&](FeedLogs listed) { logs = std::move(listed); });
   while (!logs) console.loop().Turn(1s);
   return *std::move(logs);
@@ -213,7 +240,10 @@ std::optional<FeedPlan> FindFeedRepairs(Console& console) {
   const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
   if (!RepairsAlways(console.state()) && console.state().feed_disks == DigestOf(disks))
     return FeedPlan{};
-  FeedLogs logs = ListFeedLogs(console);
+  FeedLogs logs = ListFeedLogs(console, FeedListing::kMerged);
+  if (!logs.NarrowTo(disks)) return std::nullopt;
+  if (!logs.HasShortPositions()) return PlanFeedCopies({}, logs);
+  logs = ListFeedLogs(console);
   if (!logs.NarrowTo(disks)) return std::nullopt;
   return PlanFeedCopies(logs.AllFiles(), logs);
 }

@@ -33,18 +33,24 @@ struct FeedLogs {
   std::set<std::string> storing;  // More of their files are about to be written.
 
   LogExtents AllFiles() const;
+  // Whether a file has a position that fewer than three staying nodes have or are excused from.
+  bool HasShortPositions() const;
   // How many files of a draining node have yet to be handed over. At least 1 if that is not known.
   size_t CountOwed(const std::string& node) const;
   // Leaves out the nodes that stay but have none of these disks. False if one that has is silent.
   bool NarrowTo(const FeedDisks& disks);
 };
 
+// Merged extents are far fewer than the files, but are good only for HasShortPositions() and for
+// what is beyond repair.
+enum class FeedListing : uint8_t { kFiles, kMerged };
+
 // Asks all that are not lost, except those that the survey found silent. `done` may run at once.
 void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& survey,
-                  absl::AnyInvocable<void(FeedLogs)> done);
+                  FeedListing kind, absl::AnyInvocable<void(FeedLogs)> done);
 
 class Console;
-FeedLogs ListFeedLogs(Console& console);
+FeedLogs ListFeedLogs(Console& console, FeedListing kind = FeedListing::kFiles);
 
 struct FeedCopy {
   std::string source;

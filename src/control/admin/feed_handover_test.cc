@@ -47,6 +47,23 @@ TEST(FeedHandoverTest, OnlyWhatANodeNeitherHasNorIsExcusedFromIsCopied) {
   EXPECT_EQ(PlanFeedCopies(logs.AllFiles(), logs).copies, (FeedCopies{{"c", {{"a", skipped}}}}));
 }
 
+TEST(FeedHandoverTest, MergedExtentsShowWhetherAnyPositionIsShort) {
+  // A copy has moved from c to d.
+  FeedLogs logs{.staying = {{"a", {{1, 0, 900}}},
+                            {"b", {{1, 0, 900}}},
+                            {"c", {{1, 0, 500}}},
+                            {"d", {{1, 500, 800}}}},
+                .excused = {{"d", {{1, 800, wire::FeedPlace::kSealed}, {2, 0, 100}}}}};
+  EXPECT_FALSE(logs.HasShortPositions());
+  logs.staying["d"] = {{1, 501, 800}};
+  EXPECT_TRUE(logs.HasShortPositions());
+  logs.staying["a"].push_back({1, 400, 600});
+  logs.draining["z"] = {{1, 0, 900}};
+  EXPECT_TRUE(logs.HasShortPositions());
+  logs.staying["e"] = {{1, 500, 501}};
+  EXPECT_FALSE(logs.HasShortPositions());
+}
+
 TEST(FeedHandoverTest, FilesThatStayShortAreNamed) {
   const wire::LogExtent file{1, 100, 200};
   const wire::LogExtent lost{1, 150, 300};

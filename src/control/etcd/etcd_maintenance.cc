@@ -131,6 +131,9 @@ void EtcdMaintenance::MakeRoom() {
     if (changing) {
       ++progress_;  // It may still be compacting.
     } else if (member.defragmented != contents &&
+               // Older releases of etcd can corrupt a member that is taking in a snapshot. One
+               // that answers a linearizable read has caught up.
+               member.etcd->Count(LiveKey("")).ok() &&
                // The last pages that a compaction frees count as used until the next write.
                usage->used_bytes < std::max(usage->quota_bytes / 2, kQuickCopySize)) {
       spdlog::info("defragmenting etcd at {}", member.etcd->endpoints().front());

@@ -12,6 +12,12 @@ bool Lineage::Includes(const Lineage& other) const {
   return std::ranges::includes(recoveries, other.recoveries);
 }
 
+bool Lineage::LacksCloningOf(const Lineage& other) const {
+  return std::ranges::any_of(other.recoveries, [this](const RecoveryId& one) {
+    return one.epoch == 0 && !recoveries.contains(one);
+  });
+}
+
 bool Lineage::Retires(const Participant& node, const RecoveryId& latest_known) const {
   return latest_known < named && !Has(survivors, node);
 }

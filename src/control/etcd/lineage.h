@@ -12,7 +12,7 @@
 
 namespace weir::control {
 
-// One plan of `weir recover`.
+// One plan of `weir recover`. With epoch 0, it is the making of a clone by `weir init --clone`.
 struct RecoveryId {
   Epoch epoch = 0;
   uint32_t draw = 0;  // Random, as two plans that know nothing of each other may share an epoch.
@@ -44,6 +44,10 @@ struct Lineage {
   bool Includes(const Lineage& other) const;
   // Each has a recovery that the other lacks.
   bool IsRivalOf(const Lineage& other) const { return !Includes(other) && !other.Includes(*this); }
+  bool IsOfClone() const { return !recoveries.empty() && recoveries.begin()->epoch == 0; }
+  // Whether the other belongs to a clone that this one does not. A lost recovery is put back, but
+  // that never is.
+  bool LacksCloningOf(const Lineage& other) const;
   // Whether a node of this history is shut out, if that is the latest recovery that it knows.
   bool Retires(const Participant& node, const RecoveryId& latest_known) const;
   // Adds what the other knows, which must not be a rival.

@@ -125,6 +125,11 @@ Spread ParseSpread(const std::string& prefix, const json& value) {
   return spread;
 }
 
+log::Phase ParsePhase(const json& value) {
+  using enum log::Phase::Kind;
+  return {value.at("number"), value.at("read_only") ? kShown : kWritable, value.at("primary")};
+}
+
 std::string ParseNode(const json& value) { return value.at("node"); }
 
 template <class Map, class Parser>
@@ -147,6 +152,8 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     planner = value ? ParseNode(Parse(*value)) : "";
   } else if (key == kFeedKey) {
     feed_disks = value ? Parse(*value).at("disks").get<std::string>() : "";
+  } else if (key == kPhaseKey) {
+    phase = value ? ParsePhase(Parse(*value)) : log::Phase{};
   } else if (key.starts_with(kMemberPrefix)) {
     Update(members, key.substr(kMemberPrefix.size()), value, ParseMember);
   } else if (key.starts_with(kLivePrefix)) {
@@ -192,6 +199,11 @@ std::string SpreadKey(std::string_view prefix) { return kSpreadPrefix + Hex(pref
 
 std::string ToValue(const Spread& spread) {
   return Versioned({{"alphabet_hex", Hex(spread.alphabet)}});
+}
+
+std::string ToValue(const log::Phase& phase) {
+  return Versioned(
+      {{"number", phase.number}, {"read_only", phase.read_only()}, {"primary", phase.primary}});
 }
 
 std::string ToValue(const ClusterRecord& record) {

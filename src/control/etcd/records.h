@@ -14,6 +14,7 @@
 #include "common/base/level.h"
 #include "control/etcd/lineage.h"
 #include "control/etcd/spread.h"
+#include "protocol/log/secondary.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route.h"
 
@@ -83,6 +84,8 @@ struct ClusterState {
   std::map<std::string, Spread> spreads;
   // The digest of the memory nodes' disks for which the change feed's log was last repaired.
   std::string feed_disks;
+  // A hint of whether the cluster is read-only, since which phase, and whom it follows.
+  log::Phase phase{};
   // The memory nodes that wait for `weir init`, with what their folders say.
   std::map<std::string, ClusterRecord> waiting;
 
@@ -106,6 +109,7 @@ inline const std::string kKeyPrefix = "/weir/";
 inline const std::string kClusterKey = kKeyPrefix + "cluster";
 inline const std::string kPlannerKey = kKeyPrefix + "planner";
 inline const std::string kFeedKey = kKeyPrefix + "feed";
+inline const std::string kPhaseKey = kKeyPrefix + "phase";
 std::string MemberKey(const std::string& name);
 std::string LiveKey(const std::string& name);
 std::string DrainKey(const std::string& name);
@@ -125,6 +129,7 @@ std::string ToValue(const Member& member);
 std::string ToValue(const Route& route);
 std::string ToValue(const RecoveryId& recovery);
 std::string ToValue(const Spread& spread);
+std::string ToValue(const log::Phase& phase);
 std::string RecoveryOrderValue(Epoch epoch);
 std::string FeedValue(const std::string& disks);
 // The value of the keys that only name a node: liveness, the planner, assignments and drains.

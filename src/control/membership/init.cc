@@ -82,6 +82,24 @@ absl::Status CheckNoneKnowsMore(const ClusterState& state, const ClusterRecord& 
   return absl::OkStatus();
 }
 
+absl::Status MakeClone(const ClusterState& state, Inited& plan) {
+  if (plan.deed == Inited::Deed::kFounded)
+    return UseFolder("etcd holds no cluster to clone", "a copy of a memory node");
+  // Both are the clone's own, so this is a repeat. A clone of a clone needs an empty etcd.
+  if (state.HoldsCluster() && state.record->lineage.IsOfClone()) return absl::OkStatus();
+  if (!state.leases.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} runs beside this etcd, or did a few seconds ago; a clone needs an etcd of its own",
+        Printable(state.leases.begin()->first)));
+  }
+  std::random_device random;
+  Lineage lineage = plan.record.lineage;
+  lineage.recoveries.insert(RecoveryId{.epoch = 0, .draw = random() | 1});
+  plan.record.Extend(lineage);
+  plan.deed = Inited::Deed::kCloned;
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Inited> Plan(const ClusterState& state, const Init& init) {
   Inited plan;
   ClusterRecord& record = plan.record;
@@ -100,10 +118,15 @@ absl::StatusOr<Inited> Plan(const ClusterState& state, const Init& init) {
     plan = {Inited::Deed::kPutBack, {.id = init.folders.front().id, .formed = true}};
   }
   record.ack_disk = init.ack_disk.value_or(record.ack_disk);
-  for (const ClusterRecord& folder : init.folders) WEIR_TRY(AddFolder(record, folder));
+  for (const ClusterRecord& folder : init.folders) {
+    if (state.HoldsCluster() && record.lineage.LacksCloningOf(folder.lineage))
+      return absl::FailedPreconditionError("the folder has run in a clone of this etcd's cluster");
+    WEIR_TRY(AddFolder(record, folder));
+  }
   if (state.HoldsCluster() && record.lineage != state.record->lineage)
     plan.deed = Inited::Deed::kPutBack;
   WEIR_TRY(CheckNoneKnowsMore(state, record));
+  if (init.clone) WEIR_TRY(MakeClone(state, plan));
   return plan;
 }
 

@@ -18,12 +18,14 @@ struct Init {
   std::optional<bool> ack_disk;  // The default is disk, or what etcd has already.
   // What used folders say of their cluster. Without any, a new cluster is founded.
   std::vector<ClusterRecord> folders;
+  // etcd is to hold a clone of the cluster, whose nodes then never join the original.
+  bool clone = false;
   std::string used_folder;      // One that was not chosen for that, and only forbids a founding.
   Duration pause = kInitPause;  // Only if etcd holds no cluster.
 };
 
 struct Inited {
-  enum class Deed : uint8_t { kNone, kFounded, kPutBack };
+  enum class Deed : uint8_t { kNone, kFounded, kPutBack, kCloned };
 
   Deed deed = Deed::kNone;
   ClusterRecord record;

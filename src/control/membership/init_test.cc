@@ -99,6 +99,23 @@ TEST_F(InitTest, ANodeThatStartsBringsItsRecoveryToARestoredEtcd) {
   EXPECT_EQ(State().record->lineage, kRecovered);
 }
 
+TEST_F(InitTest, ANodeOfACloneBringsNoRecoveryToTheOriginal) {
+  const ClusterRecord original{.id = "old"};
+  EXPECT_THAT(Refusal({.clone = true}), HasSubstr("no cluster to clone"));
+  ClusterRecord clone = Run({.folders = {original}, .clone = true}).value().record;
+  EXPECT_EQ(Run({.folders = {original}, .clone = true}).value().deed, kNone);
+  EXPECT_TRUE(Start("m0", original).get().ok());
+  clone.lineage.Add({kEpochLeap, 7}, {{"m1"}});
+
+  server.RestartEmpty();
+  ASSERT_TRUE(Run({.folders = {original}}).ok());
+  const auto node = Start("m0", original).get().value();
+  EXPECT_THAT(Start("m1", clone).get().status().ToString(), HasSubstr("has run in a clone"));
+  EXPECT_THAT(Refusal({.folders = {clone}}), HasSubstr("has run in a clone"));
+  EXPECT_THAT(Refusal({.clone = true}), HasSubstr("needs an etcd of its own"));
+  EXPECT_EQ(State().record->lineage, Lineage());
+}
+
 TEST_F(InitTest, ItMergesNeitherClustersNorHistories) {
   const ClusterRecord ours{.id = "old", .lineage = kRecovered};
   const ClusterRecord rival{.id = "old", .lineage = kRival};

@@ -17,12 +17,18 @@ constexpr size_t kNamedCountMax = 8;
 constexpr const char* kWaysOut =
     "To add the node again, move its folders aside and start it on empty ones. No data is changed, "
     "and they may hold the only copy of some keys. To dump those, start copies of them beside an "
-    "etcd of their own, after `weir init --from`";
+    "etcd of their own, after `weir init --clone --from`";
 
 }  // namespace
 
 absl::Status CheckHistory(const Lineage& clusters, const Lineage& own, const Participant& node,
                           Role role) {
+  if (clusters.LacksCloningOf(own)) {
+    return absl::FailedPreconditionError(
+        "this node has run in a clone of the cluster, and this is not that clone's etcd. If that "
+        "has "
+        "lost its data, empty it, and run `weir init --from` with this node's --data-dir");
+  }
   if (clusters.IsRivalOf(own)) {
     return absl::FailedPreconditionError(fmt::format(
         "this node and etcd have rival histories: each has been through a recovery that the other "

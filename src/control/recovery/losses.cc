@@ -237,8 +237,8 @@ bool NeedsOnlyAnOwner(const Console& console, const wire::Take& take) {
 }
 
 std::string Consequences(const Reopening& reopening) {
-  const auto& [bounds, given_up, take, source, damage, bytes, sealed_above, cramped, disputed] =
-      reopening;
+  const auto& [bounds, given_up, take, source, damage, bytes, sealed_above, cramped, disputed,
+               whole_until] = reopening;
   std::string report;
   if (source == Reopening::Source::kBeforeSplit) {
     report += " Its keys go back to a copy from before it was split off.";
@@ -309,7 +309,11 @@ class Order {
     const ReopeningStage stage =
         StageOf(take_, lane_id_, console_.survey(), console_.cluster_view());
     if (stage.outdated) return absl::CancelledError();
-    if (!lane_id_) recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_));
+    if (!lane_id_) {
+      recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_) +
+                         CutTransactions(reopening_, console_.survey(),
+                                         Duration(console_.loop().WallTime()) / 1ms));
+    }
     if (stage.served != nullptr) {
       WEIR_TRY(WriteRoutes(console_.etcd(), {stage.served, 1}));
       return console_.CommitUnderLock({key});
@@ -406,6 +410,10 @@ absl::Status CarryOut(const Recovery& recovery, Console& console,
     WEIR_TRY(FinishBatch(console, batch));
     rest = rest.subspan(batch.size());
   }
+  recovery.tell(
+      "A transaction across groups whose share in those keys was lost stays applied in its other "
+      "groups. Check those before you send it again, even with a guard, or it applies there "
+      "twice.");
   return absl::OkStatus();
 }
 

@@ -1,5 +1,6 @@
 #include "control/recovery/reopening.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "common/base/check.h"
@@ -37,6 +38,7 @@ struct Look {
   bool may_start_empty = true;
   bool may_take_disputed = true;
   Epoch epoch = HighestEpoch(state, survey, cluster_view) + kEpochLeap;
+  log::Phase phase = LatestPhase(state, survey);
   std::vector<Bounds> gaps = Gaps(cluster_view);
   Placement placement{state, survey};  // With the copies that are planned so far.
 };
@@ -192,6 +194,7 @@ absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Clo
     if (inventory.reply) take.surveyed.push_back(node);
   }
   take.others_retired = {true};
+  take.phase = {look.phase};
   WEIR_TRY(Place(look, view, closure.absent, BytesOf(part), take));
   return take;
 }
@@ -261,6 +264,7 @@ void PlanParts(Look& look, const RangeView& view, const Bounds& keys, const Clos
         Reopening{part.keys, given_up, std::move(take), SourceOf(view, part),
                   part.latest != nullptr ? part.latest->summary->damage : "", BytesOf(part)});
     added.disputed = DisputedKeys(part);
+    if (part.latest != nullptr) added.whole_until = part.latest->summary->whole_until.value;
     if (added.take.ok()) added.cramped = CrampedReplicas(look.survey, *added.take, added.bytes);
   }
   reopenings.back().sealed_above = SealedAbove(look, keys.end);
@@ -355,6 +359,27 @@ absl::Status CheckAllCanBeReopened(const ClusterState& state, const Survey& surv
         RefusalIn(PlanRefounding(gap, state, survey, cluster_view, local_dir, may_take_disputed)));
   }
   return absl::OkStatus();
+}
+
+std::string CutTransactions(const Reopening& reopening, const Survey& survey, UnixMs now) {
+  std::string bound = " Any transaction across groups that wrote to it";
+  // One that is still to come shows a wrong clock.
+  if (reopening.whole_until != 0 && reopening.whole_until <= now) {
+    bound += fmt::format(" and had no answer by {:%FT%TZ}",
+                         fmt::gmtime(static_cast<std::time_t>(reopening.whole_until / 1000)));
+  }
+  bound += " may be left in part.";
+  std::string lines;
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& range : lane.reply->ranges) {
+      for (const auto& [own_key, other_key] : range.stuck_transactions.value) {
+        if (reopening.bounds.Contains(other_key))
+          lines += fmt::format("\n  {} with {}", Printable(other_key), Printable(own_key));
+      }
+    }
+  }
+  return lines.empty() ? bound : bound + " These were still under way:" + lines;
 }
 
 bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys) {

@@ -32,6 +32,7 @@ struct Reopening {
   // of better nodes.
   std::vector<std::string> cramped;
   std::string disputed;  // Describes the source's disputed keys among these; empty if it has none.
+  UnixMs whole_until = 0;  // The source's.
 };
 
 // A recovery leaps above this, and so above any range that may have had the same keys.
@@ -75,6 +76,10 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<LaneId> asked, cons
 // Damaged files do not replace an older copy, which may have what they lack. If that may be holding
 // the take up, this says so, with the remedy. Otherwise it is empty.
 std::string DamageInTheWay(const wire::Take& take, const Survey& survey);
+
+// Says from when on transactions across groups may be left in part, and names those for which other
+// ranges still wait. No range keeps a list of those that have ended.
+std::string CutTransactions(const Reopening& reopening, const Survey& survey, UnixMs now);
 
 bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys);
 

@@ -39,6 +39,17 @@ TEST_F(ReopeningTest, ARangeGetsANewIdAlsoIfACopyIsLeft) {
   EXPECT_EQ(FirstTake().donor, "m0");
 }
 
+TEST_F(ReopeningTest, ARangeIsFoundedInTheLatestPhaseThatEtcdOrAnOwnerKnows) {
+  const log::Phase hint{2, log::Phase::Kind::kShown, "primary"};
+  ASSERT_TRUE(state.Apply(kPhaseKey, ToValue(hint), 0).ok());
+  EXPECT_EQ(FirstTake().phase.value, hint);
+  state.routes[1].range.bounds.end = "m";
+  const log::Phase promoted{9, log::Phase::Kind::kWritable, "primary", 100};
+  survey.lanes.emplace_back().reply.emplace().ranges.push_back(
+      {.route = {{2, {"m", ""}, {"m3", "m4", "m5"}}, 5}, .phase = {promoted}});
+  EXPECT_EQ(FirstTake().phase.value, promoted);
+}
+
 TEST_F(ReopeningTest, KeysStartEmptyOnlyOnTheWordThatNoNodeIsUnlisted) {
   const auto plan = [&] {
     return PlanReopenings(state, survey, ClusterView::Draw(state, survey), "",
@@ -302,6 +313,31 @@ TEST_F(LoneCopyTest, WaitsForTheNodeThatReplacedItAndNamesIt) {
   DeclareLost({"m5"});
   EXPECT_TRUE(Plan().at(0).take.ok());
   EXPECT_THAT(Plan().at(0).given_up, testing::Contains("m5"));
+}
+
+Reopening Of(const Bounds& keys, UnixMs whole_until = 0) {
+  return {.bounds = keys, .take = wire::Take{}, .whole_until = whole_until};
+}
+
+TEST(CutTransactions, AreThoseThatWaitForTheKeys) {
+  wire::OwnedRange range;
+  range.stuck_transactions.value = {{"x", "b\n"}, {"y", "n"}};
+  Survey survey;
+  survey.lanes.resize(2);
+  survey.lanes[1].reply = wire::Report::Reply{.ranges = {range}};
+  EXPECT_THAT(CutTransactions(Of({"o", "p"}), survey, 0), testing::EndsWith("in part."));
+  EXPECT_THAT(CutTransactions(Of({"a", "m"}), survey, 0),
+              testing::EndsWith("under way:\n  " + Printable("b\n") + " with \"x\""));
+}
+
+TEST(CutTransactions, AreBoundedByTheCopysTimeUnlessThatIsUnknownOrAhead) {
+  constexpr UnixMs kNow = 86'401'999;
+  EXPECT_THAT(CutTransactions(Of({}, kNow), {}, kNow),
+              testing::HasSubstr("had no answer by 1970-01-02T00:00:01Z may"));
+  for (const UnixMs time : {UnixMs{0}, kNow + 1}) {
+    EXPECT_EQ(CutTransactions(Of({}, time), {}, kNow),
+              " Any transaction across groups that wrote to it may be left in part.");
+  }
 }
 
 }  // namespace

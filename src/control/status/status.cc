@@ -8,6 +8,7 @@
 #include "common/base/lists.h"
 #include "control/recovery/reopening.h"
 #include "control/status/clock_problems.h"
+#include "control/status/secondary.h"
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
@@ -52,6 +53,7 @@ class Doctor {
     List(weaknesses_, problems.end());
     problems.insert(problems.end(), clock_problems_.begin(), clock_problems_.end());
     List(risks_, problems.end());
+    if (std::optional<Problem> lag = SecondaryProblem(status_)) problems.push_back(*std::move(lag));
     List(shortages_, problems.begin());
     List(outages_, problems.begin());
     if (lockout_ && !lockout_->refusing.empty()) {
@@ -66,9 +68,7 @@ class Doctor {
     for (NodeStatus& node : status_.nodes) {
       node.ranges = range_counts_[node.member.name];
       node.is_witness =
-          node.draining && std::ranges::any_of(cluster_view.ranges, [&](const auto& view) {
-            return ReliesOnWitness(view, survey_, node.member.name);
-          });
+          node.draining && !RangesWitnessedBy(node.member.name, cluster_view, survey_).empty();
     }
     CountLinks();
     std::ranges::sort(status_.nodes, {}, NumericOrder);
@@ -200,7 +200,12 @@ class Doctor {
                     [&](const auto& node) { return !survey_.FindInventory(node); });
     }
     ExplainDifferences(view);
-    if (view.served != nullptr) ExplainTime(view);
+    if (view.served != nullptr) {
+      ExplainTime(view);
+      const log::Phase& phase = view.served->phase.value;
+      std::optional<log::Phase>& earliest = status_.secondary;
+      if (phase.read_only() && (!earliest || phase.number < earliest->number)) earliest = phase;
+    }
     if (view.served != nullptr && view.served->blocking_snapshot != 0) {
       risks_[{"too many snapshots are open, so no other opens and no dump begins",
               SnapshotRemedy(view.served->blocking_snapshot)}]

@@ -11,12 +11,18 @@ struct Rates {
   double late_writes = 0;
   double refused_writes = 0;
   double reads = 0;
+  double failed_guards = 0;
+  double aborts = 0;
+  double lock_waits = 0;
 
   Rates& operator+=(const Rates& other) {
     writes += other.writes;
     late_writes += other.late_writes;
     refused_writes += other.refused_writes;
     reads += other.reads;
+    failed_guards += other.failed_guards;
+    aborts += other.aborts;
+    lock_waits += other.lock_waits;
     return *this;
   }
 };
@@ -84,6 +90,8 @@ struct ClusterStatus {
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
+  // The earliest that a served range is in, of those that are read-only.
+  std::optional<log::Phase> secondary;
   std::vector<NodeStatus> nodes;    // By name.
   std::vector<RangeStatus> ranges;  // In key order.
   std::vector<Problem> problems;    // Those that stop requests come first.

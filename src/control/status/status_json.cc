@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "control/status/secondary.h"
 #include "control/status/status.h"
 
 namespace weir::control {
@@ -32,7 +33,10 @@ json NodeJson(const NodeStatus& node) {
     value.update({{"writes_per_s", rates->writes},
                   {"late_writes_per_s", rates->late_writes},
                   {"refused_writes_per_s", rates->refused_writes},
-                  {"reads_per_s", rates->reads}});
+                  {"reads_per_s", rates->reads},
+                  {"failed_guards_per_s", rates->failed_guards},
+                  {"aborts_per_s", rates->aborts},
+                  {"lock_waits_per_s", rates->lock_waits}});
   }
   return value;
 }
@@ -79,6 +83,13 @@ std::string FormatJson(const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) value["nodes"].push_back(NodeJson(node));
   for (const RangeStatus& range : status.ranges) value["ranges"].push_back(RangeJson(range));
   for (const BusyRange& range : status.busiest) value["busiest"].push_back(BusyJson(range));
+  value["read_only"] = status.secondary.has_value();
+  if (const std::optional<log::Phase>& phase = status.secondary; phase && phase->follows()) {
+    const std::optional<Duration> lag = SecondaryLag(status);
+    value["secondary"] = {{"primary_id", phase->primary},
+                          {"point", lag ? json(phase->point / 1e3) : json()},
+                          {"lag_s", lag ? json(*lag / 1.0s) : json()}};
+  }
   if (!status.upgrade_step.empty()) value["upgrade_step"] = status.upgrade_step;
   for (const Problem& problem : status.problems) {
     value["problems"].push_back({{"cause", problem.cause}, {"remedy", problem.remedy}});

@@ -19,14 +19,17 @@ constexpr Duration kSurveyPause = 30ms;
 std::optional<Rates> RatesBetween(const wire::LaneTotals& before, const wire::LaneTotals& after,
                                   Duration elapsed) {
   bool fell = false;
-  const auto rate = [&](uint64_t wire::LaneTotals::* total) {
-    fell = fell || after.*total < before.*total;
-    return static_cast<double>(after.*total - before.*total) /
-           std::chrono::duration<double>(elapsed).count();
+  const auto rate = [&](uint64_t first, uint64_t last) {
+    fell = fell || last < first;
+    return static_cast<double>(last - first) / std::chrono::duration<double>(elapsed).count();
   };
-  using Totals = wire::LaneTotals;
-  const Rates rates{rate(&Totals::writes), rate(&Totals::late_writes),
-                    rate(&Totals::refused_writes), rate(&Totals::reads)};
+  const Rates rates{rate(before.writes, after.writes),
+                    rate(before.late_writes, after.late_writes),
+                    rate(before.refused_writes, after.refused_writes),
+                    rate(before.reads, after.reads),
+                    rate(before.failed_guards.value, after.failed_guards.value),
+                    rate(before.aborts.value, after.aborts.value),
+                    rate(before.lock_waits.value, after.lock_waits.value)};
   return fell ? std::nullopt : std::optional(rates);
 }
 

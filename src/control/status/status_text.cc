@@ -6,6 +6,7 @@
 
 #include "common/base/lists.h"
 #include "common/base/units.h"
+#include "control/status/secondary.h"
 #include "control/status/status.h"
 
 namespace weir::control {
@@ -94,6 +95,13 @@ std::string Headline(const ClusterStatus& status) {
       FormatSize(bytes));
 }
 
+std::string Contention(const Rates& total) {
+  if (total.failed_guards + total.aborts + total.lock_waits == 0) return "";
+  return fmt::format("Transactions: {} failed guards/s, {} aborts/s, {} waits for locks/s\n",
+                     FormatRate(total.failed_guards), FormatRate(total.aborts),
+                     FormatRate(total.lock_waits));
+}
+
 std::string Traffic(const ClusterStatus& status) {
   if (status.nodes.empty()) return "";
   Rates total;
@@ -105,10 +113,10 @@ std::string Traffic(const ClusterStatus& status) {
   if (std::ranges::none_of(status.nodes, [](const auto& node) { return node.rates.has_value(); })) {
     return fmt::format("Merge debt {}\n", FormatSize(debt_bytes));
   }
-  return fmt::format("{} writes/s ({} over 50 ms, {} refused), {} reads/s, merge debt {}\n",
+  return fmt::format("{} writes/s ({} over 50 ms, {} refused), {} reads/s, merge debt {}\n{}",
                      FormatRate(total.writes), FormatRate(total.late_writes),
                      FormatRate(total.refused_writes), FormatRate(total.reads),
-                     FormatSize(debt_bytes));
+                     FormatSize(debt_bytes), Contention(total));
 }
 
 std::string Problems(std::span<const Problem> problems, Detail detail) {
@@ -236,7 +244,7 @@ std::string FormatText(const ClusterStatus& status, Detail detail) {
   if (status.locked_out) return Verdict(status) + '\n' + problems + nodes;
   const std::string upgrade =
       status.upgrade_step.empty() ? "" : '\n' + Wrap("Upgrading:", status.upgrade_step);
-  return Headline(status) + Traffic(status) + problems + upgrade + nodes +
+  return Headline(status) + Traffic(status) + SecondaryLine(status) + problems + upgrade + nodes +
          RangeTable(status.ranges, detail) + BusyTable(status.busiest, detail);
 }
 

@@ -120,15 +120,21 @@ std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState&
   return silent;
 }
 
-bool ReliesOnWitness(const RangeView& view, const Survey& survey, const std::string& node) {
-  for (const auto& [holder, copy] : view.replicas) {
-    const bool names_it = std::ranges::count(copy->witnesses.value, node, &log::Witness::node) > 0;
-    if (names_it && view.HasMember(holder) && copy->failure.empty()) return true;
+std::set<RangeId> RangesWitnessedBy(const std::string& node, const ClusterView& cluster_view,
+                                    const Survey& survey) {
+  std::set<RangeId> ranges;
+  if (const wire::Inventory::Reply* inventory = survey.FindInventory(node)) {
+    for (const log::Note& note : inventory->notes.value.kept) ranges.insert(note.range);
   }
-  const wire::Inventory::Reply* inventory = survey.FindInventory(node);
-  const auto is_its = [&](const log::Note& note) { return note.range == view.id(); };
-  return inventory != nullptr && view.CaughtUp().size() < kReplicaCount &&
-         std::ranges::any_of(inventory->notes.value.kept, is_its);
+  for (const RangeView& view : cluster_view.ranges) {
+    if (view.CaughtUp().size() >= kReplicaCount) ranges.erase(view.id());
+    for (const auto& [holder, copy] : view.replicas) {
+      const bool names_it =
+          std::ranges::count(copy->witnesses.value, node, &log::Witness::node) > 0;
+      if (names_it && view.HasMember(holder) && copy->failure.empty()) ranges.insert(view.id());
+    }
+  }
+  return ranges;
 }
 
 std::vector<std::string> AwaitedWitnesses(const RangeView& view, const ClusterState& state,

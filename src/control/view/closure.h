@@ -35,8 +35,10 @@ std::set<std::string> NodesToTrust(const ClusterState& state, const Survey& surv
 std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
                                       const Survey& survey);
 
-// Whether some copy names the node as a witness, or its note may stand in for a missing copy.
-bool ReliesOnWitness(const RangeView& view, const Survey& survey, const std::string& node);
+// The ranges of which some copy names the node as a witness, or for which its note may stand in for
+// a missing copy. A joined range lacks them all, so its note counts until the planner frees it.
+std::set<RangeId> RangesWitnessedBy(const std::string& node, const ClusterView& cluster_view,
+                                    const Survey& survey);
 
 // The silent witnesses that a take-over must hear, as too few of the range's copies vote.
 std::vector<std::string> AwaitedWitnesses(const RangeView& view, const ClusterState& state,

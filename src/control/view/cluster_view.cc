@@ -463,6 +463,17 @@ std::string FullNode(const RangeView& view, const Survey& survey, size_t more_co
   return "";
 }
 
+log::Phase LatestPhase(const ClusterState& state, const Survey& survey) {
+  const log::Phase* latest = &state.phase;
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& range : lane.reply->ranges) {
+      if (range.phase.value.number > latest->number) latest = &range.phase.value;
+    }
+  }
+  return *latest;
+}
+
 std::string Describe(const Bounds& bounds) {
   return "from " + (bounds.start.empty() ? "the start" : Printable(bounds.start)) + " to " +
          (bounds.end.empty() ? "the end" : Printable(bounds.end));

@@ -93,6 +93,9 @@ inline size_t RoomForReplicas(const wire::Inventory::Reply& node) {
 // A node of the range's that cannot take that many more replicas; empty if none is known.
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count);
 
+// The latest that any owner or etcd knows of. See docs/secondary.md.
+log::Phase LatestPhase(const ClusterState& state, const Survey& survey);
+
 // Such as `from "a" to the end`.
 std::string Describe(const Bounds& bounds);
 

@@ -32,6 +32,19 @@ struct ClusterViewTest : testing::Test {
   Survey survey;
 };
 
+TEST_F(ClusterViewTest, AWitnessIsNeededForEachNoteButThoseOfWholeRanges) {
+  const Route route = MakeRoute(1, {}, 5, "dead");
+  survey.inventories["w"].reply.emplace().notes.value.kept = {{1, 5, 100}, {2, 4, 100}};
+  for (const char* member : {"m0", "m1"}) Hold(member, route);
+  EXPECT_THAT(RangesWitnessedBy("w", Draw(), survey), ElementsAre(1, 2));
+  wire::ReplicaSummary& third = Hold("m2", route);
+  Report(route);
+  survey.lanes[0].reply->ranges[0].caught_up = route.range.replicas;
+  EXPECT_THAT(RangesWitnessedBy("w", Draw(), survey), ElementsAre(2));
+  third.witnesses.value = {{.node = "w"}};
+  EXPECT_THAT(RangesWitnessedBy("w", Draw(), survey), ElementsAre(1, 2));
+}
+
 TEST_F(ClusterViewTest, TheHigherEpochWins) {
   Report(MakeRoute(1, {}, 5, "new"));
   Report(MakeRoute(1, {}, 4, "old"));

@@ -2,10 +2,12 @@
 
 #include <isa-l/crc64.h>
 
+#include <algorithm>
+#include <array>
 #include <bit>
-#include <cstring>
 
 #include "common/base/check.h"
+#include "common/base/copy.h"
 #include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
 
@@ -20,6 +22,28 @@ struct StoredEntry {
   std::string_view bytes;
   WEIR_FIELDS(range, kind, bytes)
 };
+
+// A StoredEntry up to its bytes.
+class EntryHead {
+ public:
+  explicit EntryHead(const Entry& entry) {
+    Save(bytes_.data(), entry.range);
+    char* const kind_end = PutVarint(bytes_.data() + sizeof entry.range, entry.kind);
+    size_ = PutVarint(kind_end, entry.bytes.size()) - bytes_.data();
+  }
+
+  std::string_view view() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<char, sizeof(RangeId) + 2 * kVarintSizeMax> bytes_;
+  size_t size_;
+};
+
+// Goes on from the checksum of the bytes before.
+uint64_t Checksum(uint64_t before, std::string_view bytes) {
+  return crc64_ecma_refl(before, reinterpret_cast<const unsigned char*>(bytes.data()),
+                         bytes.size());
+}
 
 }  // namespace
 
@@ -50,20 +74,49 @@ uint64_t FrameStamp(uint64_t file_number, uint64_t position) {
 }
 
 uint64_t FrameChecksum(std::string_view frame) {
-  frame.remove_prefix(sizeof FrameHeader::checksum);
-  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(frame.data()), frame.size());
+  return Checksum(0, frame.substr(sizeof FrameHeader::checksum));
 }
 
-void FinishFrame(char* frame) {
-  const auto header = Load<FrameHeader>(frame);
-  const uint64_t checksum = FrameChecksum({frame, sizeof header + header.entries_size});
-  Save(frame, checksum);
-  const uint64_t tail = checksum ^ header.stamp;
-  const size_t count = PieceCount(header.entries_size);
-  for (size_t i = count; i-- > 0;) {
-    char* const piece = frame + i * kPieceSize;
-    std::memmove(piece, frame + i * kPieceContentsSize, kPieceContentsSize);
-    Save(piece + kPieceContentsSize, i + 1 == count ? ~tail : tail);
+FrameBuilder::FrameBuilder(char* frame, const FrameHeader& header)
+    : frame_(frame), header_(header) {
+  AddEncoded(BytesOf(header).substr(size_));
+}
+
+size_t FrameBuilder::SizeOf(const Entry& entry) {
+  return EntryHead(entry).view().size() + entry.bytes.size();
+}
+
+void FrameBuilder::Add(const Entry& entry) {
+  AddEncoded(EntryHead(entry).view());
+  AddEncoded(entry.bytes);
+}
+
+// The checksum goes first, so that its arithmetic overlaps the wait for another core's cache.
+void FrameBuilder::AddEncoded(std::string_view entries) {
+  constexpr size_t kCachedSize = 16 * kKiB;
+  WEIR_CHECK(size_ + entries.size() <= sizeof header_ + header_.entries_size);
+  for (size_t start = 0; start < entries.size(); start += kCachedSize) {
+    std::string_view rest = entries.substr(start, kCachedSize);
+    checksum_ = Checksum(checksum_, rest);
+    while (!rest.empty()) {
+      const size_t used = size_ % kPieceContentsSize;
+      const std::string_view part = rest.substr(0, kPieceContentsSize - used);
+      CopyBytes(part, frame_ + size_ / kPieceContentsSize * kPieceSize + used);
+      size_ += part.size();
+      rest.remove_prefix(part.size());
+    }
+  }
+}
+
+void FrameBuilder::Finish() {
+  WEIR_CHECK(size_ == sizeof header_ + header_.entries_size);
+  const size_t count = PieceCount(header_.entries_size);
+  const size_t end = size_ + (count - 1) * (kPieceSize - kPieceContentsSize);
+  std::fill(frame_ + end, frame_ + FrameSize(header_.entries_size), 0);
+  Save(frame_, checksum_);
+  const uint64_t tail = checksum_ ^ header_.stamp;
+  for (size_t i = 0; i < count; ++i) {
+    Save(frame_ + i * kPieceSize + kPieceContentsSize, i + 1 == count ? ~tail : tail);
   }
 }
 
@@ -104,14 +157,6 @@ bool MendFrame(std::span<char> frame) {
     return true;
   }
   return false;
-}
-
-// Encodes a StoredEntry in place, because a Buffer is not aligned for direct I/O.
-char* PutEntry(char* out, const Entry& entry) {
-  Save(out, entry.range);
-  out = PutVarint(out + sizeof entry.range, entry.kind);
-  out = PutVarint(out, entry.bytes.size());
-  return out + entry.bytes.copy(out, entry.bytes.size());
 }
 
 bool ForEachEntry(std::string_view entries, absl::FunctionRef<void(const Entry&)> visit) {

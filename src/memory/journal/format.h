@@ -66,8 +66,26 @@ inline size_t FrameSize(size_t entries_size, bool tails = true) {
                                    : sizeof(FrameHeader) + entries_size);
 }
 
-// Turns a header and its entries, padded with zeros to their FrameSize(), into the stored form.
-void FinishFrame(char* frame);
+// Writes a frame in its stored form, in one pass over the entries' bytes.
+class FrameBuilder {
+ public:
+  // There is room for the header's FrameSize().
+  FrameBuilder(char* frame, const FrameHeader& header);
+
+  // What the entry adds to a header's `entries_size`.
+  static size_t SizeOf(const Entry& entry);
+  void Add(const Entry& entry);
+  void AddEncoded(std::string_view entries);
+  // Requires all the entries.
+  void Finish();
+
+ private:
+  char* const frame_;
+  const FrameHeader header_;
+  size_t size_ = sizeof header_.checksum;  // Without the tails.
+  uint64_t checksum_ = 0;
+};
+
 // The header and the entries of a stored frame.
 std::string GatherFrame(std::string_view stored, size_t entries_size, bool tails = true);
 
@@ -81,8 +99,6 @@ uint64_t FrameChecksum(std::string_view frame);
 // Makes the checksum hold, if flipping one bit can.
 bool MendFrame(std::span<char> frame);
 
-// Returns the end of what it wrote.
-char* PutEntry(char* out, const Entry& entry);
 // False if the entries are malformed.
 bool ForEachEntry(std::string_view entries, absl::FunctionRef<void(const Entry&)> visit);
 

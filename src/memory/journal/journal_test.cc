@@ -630,15 +630,16 @@ TEST(Journal, ATornCommitStaysGoneWhenItsFileIsWrittenAgain) {
   io::SectorBuffer frame(io::kSectorSize);
   const Offset end = logged.back().offset + SpanOf({.bytes = logged.back().bytes});
   const Offset second = end + SpanOf({.bytes = logged.back().bytes});
-  char* const entries = frame.data() + sizeof(FrameHeader);
-  const auto size = static_cast<uint32_t>(PutEntry(entries, {1, 1, "torn"}) - entries);
-  Save(frame.data(), FrameHeader{.stamp = FrameStamp(1, 2 * io::kSectorSize),
-                                 .entries_size = size,
-                                 .previous_end = second,
-                                 .start = second,
-                                 .durable_end = end,
-                                 .file_size = kMiB});
-  FinishFrame(frame.data());
+  const Entry torn{1, 1, "torn"};
+  FrameBuilder builder(frame.data(),
+                       {.stamp = FrameStamp(1, 2 * io::kSectorSize),
+                        .entries_size = static_cast<uint32_t>(FrameBuilder::SizeOf(torn)),
+                        .previous_end = second,
+                        .start = second,
+                        .durable_end = end,
+                        .file_size = kMiB});
+  builder.Add(torn);
+  builder.Finish();
   ASSERT_EQ(file->Write(2 * io::kSectorSize, frame.view()), absl::OkStatus());
   ASSERT_EQ(DiskId(disk, options).status, absl::OkStatus());  // It drops the spare.
 

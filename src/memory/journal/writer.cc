@@ -76,28 +76,29 @@ absl::Status FrameWriter::AddFrame(std::span<QueuedEntry>& entries) {
     buffer_.Reserve(std::max(std::min(needed, kWriteSizeGoal), FrameSize(span)));
   }
 
-  char* const frame = buffer_.data() + buffered_size_;
-  char* const start = frame + sizeof(FrameHeader);
-  char* end = start;
+  size_t entries_size = 0;
+  for (const QueuedEntry& queued : entries.first(count)) {
+    entries_size += FrameBuilder::SizeOf(queued.entry);
+  }
+  FrameBuilder frame(buffer_.data() + buffered_size_,
+                     {.stamp = FrameStamp(current_.number, position_),
+                      .entries_size = static_cast<uint32_t>(entries_size),
+                      .previous_end = stored_end_,
+                      .start = next_,
+                      .durable_end = durable_end_,
+                      .file_size = current_.size});
   for (size_t i = 0; i < count; ++i) {
     if (i + kPrefetchDistance < count) PrefetchHead(entries[i + kPrefetchDistance].entry.bytes);
     PrefetchForWrite(static_cast<const char*>(entries[i].owner.get()), 1);
-    end = PutEntry(end, entries[i].entry);
+    frame.Add(entries[i].entry);
   }
+  frame.Finish();
   // Apart from the copies, as each of these waits for all earlier stores.
   for (QueuedEntry& queued : entries.first(count)) queued.owner.reset();
   entries = entries.subspan(count);
-  const size_t size = FrameSize(end - start);
-  std::fill(end, frame + size, 0);
-  Save(frame, FrameHeader{.stamp = FrameStamp(current_.number, position_),
-                          .entries_size = static_cast<uint32_t>(end - start),
-                          .previous_end = stored_end_,
-                          .start = next_,
-                          .durable_end = durable_end_,
-                          .file_size = current_.size});
-  FinishFrame(frame);
 
-  entry_bytes.Add(end - start);
+  const size_t size = FrameSize(entries_size);
+  entry_bytes.Add(entries_size);
   buffered_size_ += size;
   position_ += size;
   next_ += span;

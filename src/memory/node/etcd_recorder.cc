@@ -23,10 +23,13 @@ constexpr Duration kSpacingMax = 20ms;
 Counter asked_marks("weir_journal_asked_marks_total",
                     "Marks sent to etcd because writes waited that no third copy held");
 
+absl::Status StatusOf(const absl::Status& status) { return status; }
+absl::Status StatusOf(const auto& result) { return result.status(); }
+
 auto Patiently(Duration patience, const auto& call) {
   const Instant deadline = Now() + patience;
   auto result = call();
-  for (; absl::IsUnavailable(result.status()) && Now() < deadline; result = call()) {
+  for (; absl::IsUnavailable(StatusOf(result)) && Now() < deadline; result = call()) {
     std::this_thread::sleep_for(kTick);
   }
   return result;
@@ -49,8 +52,11 @@ absl::StatusOr<EtcdRecorder::Past> EtcdRecorder::ReadMark(uint64_t pair_id, uint
   const absl::StatusOr<control::Etcd::Listing> listing =
       Patiently(patience_, [&] { return etcd_.Read(key_); });
   WEIR_TRY(listing.status());
+  // Ports learn from this list where the copies of earlier runs may have gone.
+  WEIR_TRY(Patiently(patience_, [this] { return ReadAddresses(); }));
   found_ = EntryIn(*listing, key_);
   found_at_revision_ = listing->revision;
+  has_run_before_ = found_.value.has_value() || last_run > 0;
   if (found_.value) {
     absl::StatusOr<control::JournalMark> found = control::JournalMark::Parse(key_, *found_.value);
     WEIR_TRY(found.status());
@@ -188,11 +194,9 @@ std::map<std::string, std::string> EtcdRecorder::MemoryNodes() {
 }
 
 void EtcdRecorder::Run() {
-  // At once too, as etcd may be away by the time that they are needed.
-  ReadAddresses();
   uint64_t asked_count = 0;
   for (uint64_t tick = 1; !stop_.WaitFor(kTick); ++tick) {
-    if (addresses_wanted_.exchange(false)) ReadAddresses();
+    if (addresses_wanted_.exchange(false)) ReadAddresses().IgnoreError();
     if (tick % kTicksPerMark != 0 || !LeaveMark(/*token=*/0).ok()) continue;
     if (asked_count != asked_count_) FitSpacing();
     asked_count = asked_count_;
@@ -306,10 +310,10 @@ absl::StatusOr<bool> EtcdRecorder::Replace(const control::Etcd::Entry& entry,
   return etcd_.Commit({&entry, 1}, {&change, 1});
 }
 
-void EtcdRecorder::ReadAddresses() {
+absl::Status EtcdRecorder::ReadAddresses() {
   const std::lock_guard lock(etcd_mutex_);
   const auto state = control::ReadState(etcd_, control::MemberKey(""));
-  if (!state.ok()) return;
+  WEIR_TRY(state.status());
   for (const auto& [name, member] : state->members) directory_.SetAddress(name, member.address);
   const std::lock_guard nodes_lock(memory_nodes_mutex_);
   memory_nodes_.clear();
@@ -318,6 +322,7 @@ void EtcdRecorder::ReadAddresses() {
   }
   // So a node reads ten members a second at most, in a cluster of any size.
   memory_nodes_fresh_until_ = Now() + state->members.size() * 100ms;
+  return absl::OkStatus();
 }
 
 }  // namespace weir::node

@@ -57,6 +57,8 @@ class EtcdRecorder {
     uint32_t doubt = 0;
   };
   absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
+  // Whether etcd or the folders show an earlier run under this name. Only after that.
+  bool has_run_before() const { return has_run_before_; }
   // Records a setback if the folders show one, and returns the count.
   absl::StatusOr<uint64_t> CountSetbacks(const Testimony& folders);
   // Leaves the mark with those two and without a token. Returns the one that this call surely
@@ -111,7 +113,7 @@ class EtcdRecorder {
   absl::Status ReadAndReplace();
   absl::Status NoticeSetback(int64_t revision, const control::Etcd::Entry& mark);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const control::JournalMark& mark);
-  void ReadAddresses();
+  absl::Status ReadAddresses();
 
   std::mutex etcd_mutex_;  // After Start(). Also for `mark_`, `end_moved_` and `confirmed_`.
   control::Etcd etcd_;
@@ -122,6 +124,7 @@ class EtcdRecorder {
   std::function<void(uint64_t, uint64_t)> note_mark_;
   Heed heed_;
   std::function<absl::Status(uint64_t)> save_run_;
+  bool has_run_before_ = true;
   control::Etcd::Entry found_;  // By ReadMark().
   uint64_t found_token_ = 0;
   int64_t found_at_revision_ = 0;

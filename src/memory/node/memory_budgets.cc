@@ -97,6 +97,7 @@ absl::StatusOr<MemoryBudgets> PlanMemoryBudgets(const MemoryOptions& options) {
        .memtable_size = memtable,
        .journal_size = journal,
        .disk_limit = disk,
+       .compresses = options.compresses,
        .verb_latency = options.verb_latency,
        .job_count_max = lanes + 1,
        .recycling_rate = options.recycling_rate.value_or(replica::Options().recycling_rate),

@@ -20,6 +20,7 @@
 #include "node/loops.h"
 #include "node/memory_watch.h"
 #include "node/metrics.h"
+#include "node/readiness.h"
 #include "protocol/lease/lease_monitor.h"
 
 namespace weir::node {
@@ -56,6 +57,7 @@ class MemoryNode final : public Node {
     folders_.KeepReserves();
     WEIR_TRY(WithRemedy(recovered));
     options_.node.access.credentials.cluster->Adopt(membership_->cluster_id());
+    readiness_.emplace(options_.node.access, application.member);
     loops_.Start();
     serving_ = true;
     const control::Member& self = application.member;
@@ -218,7 +220,8 @@ class MemoryNode final : public Node {
     lease_monitor_.emplace(
         lease_loop_, service_->replica_sets(),
         [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
-        [this] { return folders_.level(); });
+        [this] { return folders_.level(); }, environment_->memory_nodes,
+        recorder_->has_run_before());
     return absl::OkStatus();
   }
 
@@ -281,8 +284,10 @@ class MemoryNode final : public Node {
   std::optional<lease::LeaseMonitor> lease_monitor_;
   std::unique_ptr<io::Listener> listener_;
   MemoryWatch memory_watch_{door_, options_.node, budgets_.memory, budgets_.usual_memory};
+  std::optional<Readiness> readiness_;
   MetricsServer metrics_{door_, ProcessKind::kMemory, options_.node.access.credentials, [this] {
-                           return service_->HasDiskTrouble() ? "its disk has failed, or hangs" : "";
+                           return service_->HasDiskTrouble() ? "its disk has failed, or hangs"
+                                                             : readiness_->Obstacle();
                          }};
   std::unique_ptr<control::Membership> membership_;
   bool serving_ = false;

@@ -123,7 +123,8 @@ Replica* CallServer::Find(RangeId range) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
-  if (request.found && (request.found->id != request.range || request.found->bounds.empty())) {
+  if (request.found && (request.found->id != request.range || request.found->bounds.empty() ||
+                        request.phase.value.kind > log::Phase::Kind::kHidden)) {
     return server_.Fail(to, Code::kInvalid, "the range to found is malformed");
   }
   // The caller would depose an owner, and then be unable to read the log.
@@ -132,6 +133,8 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     return server_.Fail(to, Code::kUnsupported,
                         "the cluster's level needs a later release of the compute node");
   }
+  if (request.phase.value.number != 0 && level < log::kSecondaryLevel)
+    return server_.Fail(to, Code::kRetry, "its folders have yet to reach the cluster's level");
   Replica& replica = node_.Obtain(request.range);
   const std::lock_guard lock(replica);
   wire::Fence::Reply reply;
@@ -261,9 +264,10 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
-  auto done = [this, to, &replica](Code code, std::string_view detail) {
+  const Instant used_at = context_.loop.ExactNow() - request.unused_for_ms.value * 1ms;
+  auto done = [this, to, used_at, &replica](Code code, std::string_view detail) {
     if (code == Code::kOk) {
-      replica.NoteUse(context_.loop.ExactNow());
+      replica.NoteUse(used_at);
       server_.Reply(to, wire::Sync::Reply{replica.contents()->end(),
                                           Grant(replica, {.priority = wire::Priority::kErase})});
     } else if (code == Code::kElsewhere) {
@@ -450,11 +454,11 @@ void CallServer::Handle(ReplyTo to, const wire::JudgeRows& request, Replica& rep
 
 void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
   const store::TreeStats stats = replica.contents()->tree().Stats();
-  server_.Reply(
-      to, wire::NoteComparison::Reply{replica.NoteComparison(request.note, loop_.now()),
-                                      static_cast<uint64_t>(node_.options.scrub_period / 1ms),
-                                      stats.file_bytes + stats.immutable_bytes + stats.active_bytes,
-                                      replica.credence().disputed});
+  server_.Reply(to, wire::NoteComparison::Reply{
+                        replica.NoteComparison(request.note, loop_.now()),
+                        static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                        stats.unpacked_bytes + stats.immutable_bytes + stats.active_bytes,
+                        replica.credence().disputed});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {

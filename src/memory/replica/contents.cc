@@ -190,7 +190,7 @@ log::RangeState Contents::OutlineAtEnd(std::optional<std::string>* join_end) con
                           .swapping = state_.swapping,
                           .witnesses = state_.witnesses};
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {
-    if (record.kind() != log::Kind::kWrites && !outline.Apply(record)) return false;
+    if (!log::HoldsEntries(record.kind()) && !outline.Apply(record)) return false;
     if (join_end != nullptr && record.kind() == log::Kind::kJoin)
       *join_end = outline.range.bounds.end;
     return true;
@@ -219,7 +219,8 @@ std::string Contents::Copy(Position from, Position to, size_t size_wanted) const
   return records;
 }
 
-std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& range) const {
+std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& range,
+                                          const log::Phase& phase) const {
   const Bounds& wanted = range.bounds;
   if (saved.applied() < tail_.start()) return std::nullopt;
   log::RangeState& last = saved.state_;
@@ -259,11 +260,16 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   // Its log begins above the versions in the tree.
   state.history = {.terms = {{last.history.epoch(), last.position()}}, .end = last.history.end};
   state.retries = std::move(last.retries);
+  state.intents = std::move(last.intents);
+  state.deliveries = std::move(last.deliveries);
+  state.NarrowTransactions();
   state.level = last.level;
   state.time = last.time;
   state.deadline_min = last.deadline_min;
   state.deadline_max = last.deadline_max;
   state.deadlines = last.deadlines;
+  state.RecoverIn(last.secondary.phase);
+  state.RecoverIn(phase);
   return Contents(std::move(state), std::move(tree));
 }
 

@@ -54,7 +54,8 @@ class Contents {
   std::string Copy(Position from, Position to, size_t size_wanted = SIZE_MAX) const;
   // The contents of a new range, with what the whole log has of its keys. `saved` is opened from a
   // checkpoint of these contents, which stay as they are. Nothing if they lack some of the keys.
-  std::optional<Contents> Excerpt(Contents saved, const Descriptor& range) const;
+  std::optional<Contents> Excerpt(Contents saved, const Descriptor& range,
+                                  const log::Phase& phase) const;
 
   Position applied() const { return state_.position(); }
   Position end() const { return tail_.end().position; }

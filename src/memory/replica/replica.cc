@@ -55,7 +55,8 @@ bool Replica::IsOutdated(const wire::Fence& fence) const {
 wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   if (IsOutdated(fence)) return {.promised = promised_, .holder = holder_};
   if (!contents_ && fence.found) {
-    fence.ancestor == 0 ? Found(*fence.found) : FoundFrom(fence.ancestor, *fence.found);
+    fence.ancestor == 0 ? Found(*fence.found, fence.phase.value)
+                        : FoundFrom(fence.ancestor, *fence.found, fence.phase.value);
   }
   // The others can be filled only from a checkpoint.
   const bool unready = fence.ancestor != 0 && (!contents_ || !durable());
@@ -168,15 +169,17 @@ void Replica::Journal(EntryKind kind, std::string bytes) {
   node_.wake_job_scheduler();
 }
 
-void Replica::Found(const Descriptor& range) {
-  Become({log::RangeState::Found(range), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
+void Replica::Found(const Descriptor& range, const log::Phase& phase) {
+  log::RangeState state = log::RangeState::Found(range);
+  state.RecoverIn(phase);
+  Become({std::move(state), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
          forgotten() ? Standing::kForgetful : Standing::kRestarted);
   credence_ = {.origins = {node_.environment.name}};
-  Journal(EntryKind::kFound, Encoded(range));
+  Journal(EntryKind::kFound, phase.number == 0 ? Encoded(range) : Encoded(range, phase));
 }
 
 // Like a copy from a peer, it is in no journal, and so takes no records until it has a checkpoint.
-void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
+void Replica::FoundFrom(RangeId ancestor, const Descriptor& range, const log::Phase& phase) {
   Replica* old = ancestor == id_ ? nullptr : node_.Find(ancestor);
   if (old == nullptr || !removal_mark_.empty()) return;
   std::optional<Contents> excerpt;
@@ -189,7 +192,8 @@ void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
       return;
     }
     std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
-    if (state) excerpt = old->contents_->Excerpt(Open(*std::move(state), saved->files), range);
+    if (state)
+      excerpt = old->contents_->Excerpt(Open(*std::move(state), saved->files), range, phase);
     credence = old->credence_;
   }
   if (!excerpt) return;
@@ -475,7 +479,9 @@ wire::ReplicaSummary Replica::Summary() {
   wire::Credence credence = credence_;
   credence.Narrow(contents_->state().range.bounds);
   const bool changes = logged.range != contents_->state().range;
-  const uint64_t bytes = stats.active_bytes + stats.immutable_bytes + stats.file_bytes;
+  // However well it compresses, a range must split before its merges take too long.
+  const uint64_t bytes = stats.active_bytes + stats.immutable_bytes +
+                         std::max(stats.file_bytes, stats.unpacked_bytes / 4);
   return {
       .route = {contents_->state().range, promised_, holder_},
       .standing = standing(),
@@ -501,7 +507,8 @@ wire::ReplicaSummary Replica::Summary() {
       .join_end = std::move(join_end),
       .swapping = logged.swapping,
       .credence = std::move(credence),
-      .witnesses = {logged.witnesses}};
+      .witnesses = {logged.witnesses},
+      .whole_until = {contents_->state().WholeUntil()}};
 }
 
 }  // namespace weir::replica

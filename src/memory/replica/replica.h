@@ -70,7 +70,7 @@ class Replica {
   }
 
   wire::Fence::Reply Fence(const wire::Fence& fence);
-  // An owner may have counted on this copy then, to commit a write or to confirm a read.
+  // A request may have come then, which an owner has committed or confirmed by this copy.
   void NoteUse(Instant time) { used_at_ = std::max(used_at_, time); }
   // Just after a fence. 0 if it has seen no use since the node's start, as it may have before.
   Duration UnusedFor(Instant now) const {
@@ -257,9 +257,9 @@ class Replica {
   Contents Open(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   void Become(Contents contents, wire::Standing standing);
   void EndDiscards(bool durable);
-  void Found(const Descriptor& range);
+  void Found(const Descriptor& range, const log::Phase& phase);
   // It stays empty if the ancestor's copy cannot give it the keys, or not yet.
-  void FoundFrom(RangeId ancestor, const Descriptor& range);
+  void FoundFrom(RangeId ancestor, const Descriptor& range, const log::Phase& phase);
   void Promise(Epoch epoch);
   void JournalPromise();
   void PassOnDispute(const Bounds& keys);

@@ -75,7 +75,11 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       if (!contents_) carried_ = {offset, offset, offset};
       break;
     case EntryKind::kFound:
-      if (!contents_ && Decode(entry.bytes, range) && range.id == id_) Found(range);
+      if (log::Phase phase; !contents_ &&
+                            (Decode(entry.bytes, range) || Decode(entry.bytes, range, phase)) &&
+                            range.id == id_) {
+        Found(range, phase);
+      }
       break;
     case EntryKind::kCommit:
       if (log::Point end; contents_ && Decode(entry.bytes, end) && contents_->Holds(end)) {

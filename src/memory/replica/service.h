@@ -31,6 +31,7 @@ struct Options {
   size_t journal_size = 4 * kGiB;
   // For files and journal together. Writes are refused early enough to stay within it.
   uint64_t disk_limit = UINT64_MAX;
+  bool compresses = true;  // Sorted files, where they shrink and the level allows it.
   Duration verb_latency = 2us;
   // How many flushes, and how many merges, may run at once.
   size_t job_count_max = 2;

@@ -80,7 +80,7 @@ uint64_t EstimateEndedBytes(const FileSet& files, const Memtables& memtables,
       for (Sample sample; reader(sample);) {
         if (timeline.Hides(sample.record(), at) && !files.timeline->Hides(sample.record(), at) &&
             bounds.Contains(sample.key)) {
-          bytes += sample.bytes;
+          bytes += file->StoredBytes(sample.bytes);
         }
       }
     }

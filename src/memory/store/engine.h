@@ -8,6 +8,9 @@
 
 namespace weir::store {
 
+// From this level on, a node may store packed chunks.
+inline constexpr uint32_t kPackingLevel = 3;
+
 // What a replica has on disk: files, and the caller's note on where they stand in the log.
 struct Checkpoint {
   std::shared_ptr<const FileSet> files;
@@ -46,10 +49,12 @@ class Import {
 class Engine {
  public:
   struct Options {
-    // Merges cut their output into files of about this size.
+    // Merges cut their output into files of about this size, unpacked.
     size_t file_size = 64 * kMiB;
     // Flushes wait at this many. A tree whose reads pay much for each run keeps far fewer.
     size_t run_count_max = 192;
+    // Asked for each new file, on any thread: whether its chunks may be compressed.
+    std::function<bool()> may_pack = [] { return false; };
     // Runs, on any thread, when a file is first found damaged.
     std::function<void()> on_damage = [] {};
     // These ranges have had checkpoints, so they are lost if they have none.

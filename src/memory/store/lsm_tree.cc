@@ -216,6 +216,7 @@ class LsmTree final : public Tree {
             .immutable_bytes = memtables_.immutable_bytes(),
             .immutable_count = memtables_.immutable().size(),
             .file_bytes = claims_->OwnBytes(),
+            .unpacked_bytes = claims_->OwnUnpackedBytes(),
             .stored_bytes = claims_->OwnBytes() + claims_->UnclaimedBytes(),
             .garbage_bytes = GarbageBytes(),
             .erased_bytes = ErasedBytes() + EndedBytes(),
@@ -250,7 +251,8 @@ class LsmTree final : public Tree {
           memtables_.BeginSearches(1);
           const Entry* entry = memtables_.Find(sample.key, Hash(sample.key), kNewest);
           if (entry == nullptr || entry->version <= sample.version) continue;
-          (entry->value() ? hidden.by_values : hidden.by_tombstones) += sample.bytes;
+          (entry->value() ? hidden.by_values : hidden.by_tombstones) +=
+              file->StoredBytes(sample.bytes);
         }
       }
     }

@@ -438,6 +438,8 @@ TEST_P(ModelTest, AgreesWithAMap) {
   EXPECT_GE(CounterValue("merges") - merges, setting.merge_count_min);
 }
 
+bool Packs() { return true; }
+
 INSTANTIATE_TEST_SUITE_P(
     Settings, ModelTest,
     testing::Values(
@@ -446,6 +448,8 @@ INSTANTIATE_TEST_SUITE_P(
         Setting{"TightMemory", {64 * kKiB, 8}, kMiB, 1000, 70000, 20, 15000, 200, 30},
         Setting{"TinyExpiring", {2 * kKiB, 3}, 256 * kKiB, 30, 9000, 3, 60000, 1000, 300, true},
         Setting{"ColdExpiring", {16 * kKiB, 8}, 0, 300, 9000, 10, 30000, 500, 50, true},
+        Setting{"Packed", {64 * kKiB, 8, Packs}, 256 * kKiB, 1000, 70000, 20, 15000, 200, 30, true},
+        Setting{"HugePacked", {4 * kMiB, 4, Packs}, 2 * kMiB, 50, kMiB, 5, 2000, 25, 5},
         Setting{"Large", {}, 256 * kMiB, 5000, 20000, 100, 6000, 100, 3},
         Setting{"HugeValues", {4 * kMiB, 4}, 8 * kMiB, 50, kMiB, 5, 4000, 50, 10}),
     [](const auto& info) { return info.param.name; });

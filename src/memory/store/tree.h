@@ -156,8 +156,9 @@ struct TreeStats {
   uint64_t immutable_bytes = 0;
   uint64_t immutable_count = 0;
   uint64_t file_bytes = 0;  // Inside the bounds, estimated where files are shared.
-  // These three are estimates too.
-  uint64_t stored_bytes = 0;      // The same, with its share of what no tree uses of shared files.
+  // These four are estimates too.
+  uint64_t unpacked_bytes = 0;    // The same without compression. The others are bytes of disk.
+  uint64_t stored_bytes = 0;      // With its share of what no tree uses of shared files.
   uint64_t garbage_bytes = 0;     // The part of that which sweeps could free now.
   uint64_t erased_bytes = 0;      // What unflushed tombstones, clears and expiry make garbage of.
   uint64_t whole_file_bytes = 0;  // Shared or not.

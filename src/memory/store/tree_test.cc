@@ -102,6 +102,24 @@ TEST_F(TreeTest, ALongSortIsLeftToTheBlockingRead) {
   EXPECT_TRUE(tree_->Scan(query)->ReadIfResident());
 }
 
+// A quarter of the keys differ only far behind their abbreviation, and each has several versions.
+TEST_F(TreeTest, ALargeMemtableOfUnevenKeysIsFlushedInOrderOnBothSidesOfASplit) {
+  std::map<std::string, std::string> model;
+  for (uint64_t i = 0; i < 100'000; ++i) {
+    const uint64_t draw = Hash(BytesOf(i)) % 30'000;
+    const std::string key = (i % 4 == 0 ? "5 and then much more " : "") + std::to_string(draw);
+    Put(key, model[key] = std::to_string(i));
+  }
+  const auto upper = tree_->Split("5 and then much more 2");
+  ReleaseHistory();
+  upper->Retain({rig_.log.position});
+  Flush(*tree_);
+  Flush(*upper);
+  const auto middle = model.lower_bound("5 and then much more 2");
+  EXPECT_EQ(ScanAll(*tree_).value(), Rows(model.begin(), middle));
+  EXPECT_EQ(ScanAll(*upper).value(), Rows(middle, model.end()));
+}
+
 TEST_F(TreeTest, KeepsTheExtremeSizes) {
   const std::string long_key(4 * kKiB, 'k');
   const std::string long_value(kMiB, 'v');
@@ -295,6 +313,32 @@ TEST_F(AgedTreeTest, ASweepRewritesOnlyWhatIsLeftOfTheRunThatDied) {
   // The tombstones now hide nothing.
   EXPECT_LT(Sweep(), kCount * 4);
   EXPECT_LT(tree_->Stats().file_bytes, rows.size() * 335);
+  EXPECT_EQ(ScanAll(*tree_).value(), rows);
+}
+
+TEST_F(TreeTest, AFlushKeepsFewTombstonesOfKeysThatNoFileHas) {
+  Fill(0, 1000, "v");
+  Flush(*tree_);
+  const uint64_t before = tree_->Stats().file_bytes;
+  for (uint64_t i = 0; i < 50'000; ++i) Erase(NumberedKey(i));
+  ReleaseHistory();
+  Flush(*tree_);
+  EXPECT_LT(tree_->Stats().file_bytes, 3 * before);
+  EXPECT_EQ(ScanAll(*tree_).value(), Rows());
+}
+
+TEST_F(TreeTest, ASweepLeapsThroughANewerRunWhereItHasNoKeysItself) {
+  for (const uint64_t first : {0, 9000}) Fill(first, first + 1000, std::string(3000, 'v'));
+  Flush(*tree_);
+  Fill(0, 9900, "new");
+  Flush(*tree_);
+  const Rows rows = ScanAll(*tree_).value();
+  ReleaseHistory();
+  const uint64_t before = CounterValue("merge_witnessed_bytes");
+  ASSERT_TRUE(Complete(*tree_, tree_->PlanSweep()).ok());
+  EXPECT_THAT(CounterValue("merge_witnessed_bytes") - before,
+              testing::AllOf(testing::Gt(1000 * 25), testing::Lt(2000 * 25)));
+  EXPECT_LT(tree_->Stats().file_bytes, 200 * 3000);
   EXPECT_EQ(ScanAll(*tree_).value(), rows);
 }
 

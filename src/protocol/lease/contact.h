@@ -15,8 +15,6 @@ struct Contact {
   // Sorted. Empty unless some range is known to be an exception.
   std::vector<std::string> unreached;
   bool stranded = false;  // Every range is an exception.
-  // Just two nodes cause all the exceptions. They have more likely stalled than been cut off.
-  bool is_narrow = false;
   // It knew of every memory node that had joined by then.
   Instant informed_at = Instant::min();
 };

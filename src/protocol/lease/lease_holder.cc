@@ -15,8 +15,8 @@ constexpr size_t kClockWitnessCount = 2;
 constexpr Duration kContactPatience = 250ms;
 // Each doubt wakes the doubted node, and overloaded clients doubt all the time.
 constexpr Duration kDoubtSpacing = 100ms;
-// News waits so many steps of a fail-over before it goes to nodes that should not need it.
-constexpr int kPostponedSteps = 4;
+// A new route is repeated after so many steps of a fail-over.
+constexpr int kStepsToRepeat = 4;
 // After a partition, TCP alone would take about as long again to resend.
 constexpr size_t kChecksOwedMax = 6;
 // With more memory nodes than this, the rare beats grow rarer.
@@ -55,6 +55,10 @@ bool LeaseHolder::Link::OnFrame(std::string_view frame) {
       frame, [this](const auto& message) { lease_holder.Handle(*this, message); });
 }
 
+void LeaseHolder::Link::SendClaims() {
+  for (const wire::Claim& claim : std::exchange(unsent_claims, {})) Send(claim);
+}
+
 void LeaseHolder::Link::OnClose(const absl::Status& /*reason*/) {
   channel.reset();
   if (!answered) return;
@@ -70,7 +74,7 @@ LeaseHolder::LeaseHolder(io::Loop& loop, Directory& directory, std::string node,
       timeout_(timeout),
       background_tasks_timer_(loop, [this] { DoBackgroundTasks(); }),
       brisk_timer_(loop, [this] { BeatBriskly(); }),
-      postponed_timer_(loop, [this] { SendPostponed(); }),
+      repeat_timer_(loop, [this] { RepeatAnnouncements(); }),
       lease_periods_(
           loop, LeasePeriods::LengthFor(timeout),
           [this](Instant asked, auto urgency) { AskForRenewal(asked, urgency); },
@@ -103,25 +107,24 @@ void LeaseHolder::TellWaiters(const std::optional<Contact>& contact) {
   }
 }
 
-void LeaseHolder::Claim(const wire::Claim& claim) {
-  loop_.Post([this, claim] { Broadcast(claim); });
+void LeaseHolder::Claim(const wire::Claim& claim, std::vector<std::string> replicas) {
+  loop_.Post([this, claim, replicas = std::move(replicas)] { Broadcast(claim, replicas); });
 }
 
 void LeaseHolder::NoteReplicas(const Descriptor& range) {
-  loop_.Post([this, id = range.id, nodes = range.replicas] { replicas_[id] = nodes; });
+  loop_.Post(
+      [this, id = range.id, nodes = range.replicas] { SendClaimsTo(replicas_[id] = nodes); });
 }
 
 void LeaseHolder::Announce(const Route& route) {
   loop_.Post([this, route] {
-    Broadcast({route.range.id, route.owner.lane, route.epoch});
+    Broadcast({route.range.id, route.owner.lane, route.epoch}, route.range.replicas);
     replicas_[route.range.id] = route.range.replicas;
-    // Its replicas pass it on again, in case the herald has just failed.
-    Link* herald = Herald();
-    if (herald != nullptr) herald->Send(wire::Served{route});
-    for (const std::string& node : route.range.replicas) {
-      if (Link& link = LinkTo(node); &link != herald) link.postponed.push_back({route});
+    if (Link* herald = Herald()) {
+      herald->Send(wire::Served{route});
+      announcements_.push_back({route, herald, loop_.ExactNow()});
+      repeat_timer_.Within(kStepsToRepeat * wire::FailoverStep(timeout_));
     }
-    postponed_timer_.Within(kPostponedSteps * wire::FailoverStep(timeout_));
     TellRivals(route);
   });
 }
@@ -129,7 +132,9 @@ void LeaseHolder::Announce(const Route& route) {
 void LeaseHolder::Touch(const std::string& node) {
   loop_.Post([this, node] {
     const Instant now = loop_.now();
-    LinkTo(node).used_until = now + kBusyTime;
+    Link& link = LinkTo(node);
+    link.used_until = now + kBusyTime;
+    link.SendClaims();
     lease_periods_.RestUntil(Instant::min());
     if (std::exchange(busy_until_, now + kBusyTime) <= now) BeatBriskly();
   });
@@ -270,6 +275,7 @@ void LeaseHolder::WithholdStrandedClaims() {
       if (!stranded) {
         if (link.withheld.erase(range) > 0) link.Send(claim);
       } else if (link.answered && link.withheld.insert(range).second) {
+        link.SendClaims();
         link.Send(wire::Claim{range, claim.lane, 0});
       }
     }
@@ -277,24 +283,26 @@ void LeaseHolder::WithholdStrandedClaims() {
 }
 
 void LeaseHolder::ChooseWatchers() {
-  std::vector<Link*> ranking;
+  struct Ranked {
+    Link* link;
+    uint64_t order;
+  };
+  std::vector<Ranked> ranking;
   ranking.reserve(links_.size());
-  for (auto& [node, link] : links_) ranking.push_back(&link);
-  std::ranges::sort(ranking, {}, [seed = Hash(node_)](const Link* link) {
-    return std::pair(!link->answered, Hash(link->node, seed));
-  });
+  const uint64_t seed = Hash(node_);
+  for (auto& [node, link] : links_) ranking.push_back({&link, Hash(node, seed)});
+  const auto rank_of = [](const Ranked& one) { return std::pair(!one.link->answered, one.order); };
+  std::ranges::sort(ranking, {}, rank_of);
   // The zones take turns, so that the loss of one leaves enough witnesses.
   std::map<std::string, size_t> zone_counts;
-  std::map<std::string, size_t> turns;
-  for (const Link* link : ranking) turns[link->node] = zone_counts[directory_.ZoneOf(link->node)]++;
-  std::ranges::stable_sort(ranking, {}, [&](const Link* link) {
-    return std::pair(!link->answered, turns.at(link->node));
-  });
+  for (auto& [link, turn] : ranking) turn = zone_counts[directory_.ZoneOf(link->node)]++;
+  std::ranges::stable_sort(ranking, {}, rank_of);
   std::vector<std::string> regulars;
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
-    ranking[rank]->watches = rank < kWatcherCount;
-    ranking[rank]->stands_by = rank < 2 * kWatcherCount;
-    if (ranking[rank]->watches && ranking[rank]->answered) regulars.push_back(ranking[rank]->node);
+    Link& link = *ranking[rank].link;
+    link.watches = rank < kWatcherCount;
+    link.stands_by = rank < 2 * kWatcherCount;
+    if (link.watches && link.answered) regulars.push_back(link.node);
   }
   lease_periods_.SetRegulars(std::move(regulars));
 }
@@ -364,12 +372,14 @@ void LeaseHolder::Dial(Link& link) {
       rpc::Channel::Role::kAsks, link);
   link.checks_owed = 0;
   link.withheld.clear();
+  link.unsent_claims.clear();
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
   for (const auto& [place, claim] : claims_.all()) link.Send(claim);
   Check(link);
 }
 
 void LeaseHolder::Beat(Link& link) {
+  link.SendClaims();
   link.last_beat = NextBeat(link);
   link.Send(link.last_beat);
   if (link.last_beat.pace == wire::Pace::kBrisk) {
@@ -392,25 +402,31 @@ bool LeaseHolder::Record(const wire::Claim& claim) {
   return is_news;
 }
 
-void LeaseHolder::Broadcast(const wire::Claim& claim) {
-  if (!Record(claim)) return;
-  SendPostponedClaims();
-  for (auto& [node, link] : links_) {
-    link.withheld.erase(claim.range);
-    link.Send(claim);
+void LeaseHolder::Broadcast(const wire::Claim& claim, const std::vector<std::string>& replicas) {
+  if (Record(claim)) {
+    for (auto& [node, link] : links_) {
+      link.withheld.erase(claim.range);
+      if (link.channel) link.unsent_claims.push_back(claim);
+      if (link.stands_by) link.SendClaims();
+    }
   }
+  SendClaimsTo(replicas);
+  if (const auto known = replicas_.find(claim.range); known != replicas_.end())
+    SendClaimsTo(known->second);
 }
 
-void LeaseHolder::SendPostponed() {
-  SendPostponedClaims();
-  for (auto& [node, link] : links_) {
-    for (const wire::Served& served : std::exchange(link.postponed, {})) link.Send(served);
-  }
+void LeaseHolder::SendClaimsTo(const std::vector<std::string>& nodes) {
+  for (const std::string& node : nodes) LinkTo(node).SendClaims();
 }
 
-void LeaseHolder::SendPostponedClaims() {
-  for (const wire::Claim& claim : std::exchange(postponed_claims_, {})) {
-    for (auto& [node, link] : links_) link.Send(claim);
+// Each repeat goes to all compute nodes. So few are made once the herald has shown that it lives.
+void LeaseHolder::RepeatAnnouncements() {
+  for (const auto& [route, herald, at] : std::exchange(announcements_, {})) {
+    for (const std::string& node : route.range.replicas) {
+      Link& link = LinkTo(node);
+      if (&link != herald && (link.stands_by || herald->answered_at <= at))
+        link.Send(wire::Served{route});
+    }
   }
 }
 
@@ -516,6 +532,7 @@ void LeaseHolder::TellRivals(const Route& route) {
 
 // One replica's word is not enough: it may be the one that is cut off.
 void LeaseHolder::Handle(Link& link, const wire::Vacancy& vacancy) {
+  link.SendClaims();
   if (IsIsolated()) return;
   const RangeId id = vacancy.range.id;
   const wire::Claim* claim = claims_.Find(id);
@@ -548,13 +565,7 @@ void LeaseHolder::HandToLane(const Descriptor& range, Epoch promised) {
           ? claim->lane
           : std::ranges::min_element(lanes_, {}, &LaneEntry::claim_count) - lanes_.begin();
   // At once, so that the next range goes to another lane.
-  if (claim == nullptr) {
-    const wire::Claim& own =
-        postponed_claims_.emplace_back(wire::Claim{range.id, number, promised + 1});
-    Record(own);
-    for (const std::string& node : range.replicas) LinkTo(node).Send(own);
-    postponed_timer_.Within(kPostponedSteps * wire::FailoverStep(timeout_));
-  }
+  if (claim == nullptr) Broadcast({range.id, number, promised + 1}, range.replicas);
   Tell(lanes_[number], [range, promised](Lane& lane) { lane.OnVacancy(range, promised); });
 }
 

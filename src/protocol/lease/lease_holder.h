@@ -50,7 +50,9 @@ class LeaseHolder {
   // wanted `at_once`, a recent one will do.
   using OnContact = std::function<void(const std::optional<Contact>&)>;
   void AwaitContact(io::Loop& lane, bool at_once, OnContact then);
-  void Claim(const wire::Claim& claim);
+  // Those replicas hear of it at once, as do any that were noted or announced. A node that holds no
+  // copy has no use for it, so it may wait for the next beat.
+  void Claim(const wire::Claim& claim, std::vector<std::string> replicas);
   // Of a claimed range that is not served yet. The claim is withheld while most are out of touch.
   void NoteReplicas(const Descriptor& range);
   // Also tells every compute node.
@@ -78,6 +80,7 @@ class LeaseHolder {
     void Send(const Message& message) {
       if (channel) channel->Send(Message::kType, message);
     }
+    void SendClaims();
 
     LeaseHolder& lease_holder;
     std::string node;
@@ -97,7 +100,7 @@ class LeaseHolder {
     bool watches = false;
     bool stands_by = false;  // As a witness, for when the watchers are late.
     wire::Beat last_beat;
-    std::vector<wire::Served> postponed;
+    std::vector<wire::Claim> unsent_claims;
     std::set<RangeId> withheld;  // Claims that were taken back on this connection only.
     std::map<std::string, Instant> next_doubts;  // By compute node.
     io::Timer regain_timer{lease_holder.loop_, [this] { lease_holder.Regain(*this); }};
@@ -112,6 +115,12 @@ class LeaseHolder {
   struct ContactWaiter {
     io::Loop* lane;
     OnContact then;
+  };
+
+  struct Announcement {
+    Route route;
+    Link* herald;
+    Instant at;
   };
 
   struct Offer {
@@ -155,9 +164,9 @@ class LeaseHolder {
   void Check(Link& link);
   // False if it is no news.
   bool Record(const wire::Claim& claim);
-  void Broadcast(const wire::Claim& claim);
-  void SendPostponed();
-  void SendPostponedClaims();
+  void Broadcast(const wire::Claim& claim, const std::vector<std::string>& replicas);
+  void SendClaimsTo(const std::vector<std::string>& nodes);
+  void RepeatAnnouncements();
   void TellRivals(const Route& route);
   void HandToLane(const Descriptor& range, Epoch promised);
   template <class Call>
@@ -173,14 +182,14 @@ class LeaseHolder {
   Claims claims_;
   std::map<RangeId, std::vector<std::string>> replicas_;    // As noted or announced.
   std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
-  std::vector<wire::Claim> postponed_claims_;               // Only their replicas have heard.
+  std::vector<Announcement> announcements_;                 // Only their heralds have heard.
   std::map<std::string, Instant> next_alarms_;              // By compute node.
   Instant busy_until_;
   std::atomic<bool> reluctant_ = false;
   bool left_ = false;
   io::Timer background_tasks_timer_;
   io::Timer brisk_timer_;
-  io::Timer postponed_timer_;
+  io::Timer repeat_timer_;
   RollCall roll_call_;
   uint64_t placement_version_ = 0;  // Of the directory, as the roll call knows it.
   uint64_t route_version_ = 0;      // Likewise.

@@ -48,11 +48,14 @@ bool LeaseMonitor::Session::OnFrame(std::string_view frame) {
 }
 
 LeaseMonitor::LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets,
-                           VisitReplicas visit_replicas, Level level)
+                           VisitReplicas visit_replicas, Level level, MemoryNodes memory_nodes,
+                           bool has_run_before)
     : loop_(loop),
       replica_sets_(replica_sets),
       visit_replicas_(std::move(visit_replicas)),
       level_(std::move(level)),
+      memory_nodes_(std::move(memory_nodes)),
+      has_run_before_(has_run_before),
       survey_timer_(loop, [this] { Survey(); }) {}
 
 void LeaseMonitor::Accept(std::unique_ptr<io::Stream> stream) {
@@ -91,8 +94,12 @@ std::vector<wire::FreedSet> LeaseMonitor::FreedSets() {
   const std::map<uint64_t, Instant> known = std::exchange(freed_at_, {});
   std::vector<wire::FreedSet> sets;
   for (const auto& [members, version] : replica_sets_.Freed()) {
+    if (version == ReplicaSets::kVersionAtStart && !has_run_before_) continue;
     const Instant at = freed_at_[version] = known.contains(version) ? known.at(version) : now;
     sets.push_back({members, static_cast<uint64_t>((now - at).count())});
+    if (!members.empty()) continue;
+    // A copy that is forgotten may have gone to any nodes.
+    for (const auto& [node, address] : memory_nodes_()) sets.back().members.push_back(node);
   }
   return sets;
 }

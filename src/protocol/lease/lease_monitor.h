@@ -27,9 +27,12 @@ class LeaseMonitor {
 
   // That of the node's folders.
   using Level = std::function<uint32_t()>;
+  // The addresses of all memory nodes by their names, as etcd had them at some time since the
+  // start.
+  using MemoryNodes = std::function<std::map<std::string, std::string>()>;
 
   LeaseMonitor(io::Loop& loop, const ReplicaSets& replica_sets, VisitReplicas visit_replicas,
-               Level level);
+               Level level, MemoryNodes memory_nodes, bool has_run_before = true);
 
   void Accept(std::unique_ptr<io::Stream> stream);
 
@@ -100,6 +103,8 @@ class LeaseMonitor {
   uint64_t dated_version_ = 0;
   VisitReplicas visit_replicas_;
   Level level_;
+  MemoryNodes memory_nodes_;
+  const bool has_run_before_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;
   std::map<std::string, Claims> departed_;  // Their connections closed.

@@ -29,12 +29,6 @@ Counter fences("weir_lease_fences_total",
 
 }  // namespace
 
-void LeasePeriods::Exceptions::Add(const Exceptions& others) {
-  std::vector<std::string> both;
-  std::ranges::set_union(unreached, others.unreached, std::back_inserter(both));
-  *this = {std::move(both), std::min(expiry, others.expiry)};
-}
-
 LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, Ask ask, size_t witness_count)
     : loop_(loop),
       length_(length),
@@ -88,14 +82,8 @@ std::optional<Instant> LeasePeriods::ExpiryOf(LeasePeriod lease_period) const {
 
 LeasePeriods::Exceptions LeasePeriods::ExceptionsOf(LeasePeriod lease_period) const {
   const std::lock_guard lock(mutex_);
-  Exceptions exceptions;
-  for (auto ended = std::ranges::lower_bound(ended_, lease_period, {}, &Ended::lease_period);
-       ended != ended_.end(); ++ended) {
-    exceptions.Add(ended->exceptions);
-    if (ended->expiry) return exceptions;
-  }
-  exceptions.Add(exceptions_);
-  return exceptions;
+  const auto ended = std::ranges::lower_bound(ended_, lease_period, {}, &Ended::lease_period);
+  return ended != ended_.end() ? ended->exceptions : exceptions_;
 }
 
 void LeasePeriods::NeedContacts(Instant now) { needed_until_ = now + kNeedLength; }
@@ -226,6 +214,8 @@ void LeasePeriods::OnContact(const Contact& contact) {
   EndIfExpired();
   const std::lock_guard lock(mutex_);
   Renew(contact, loop_.ExactNow());
+  if (!has_exceptions_ && contact_at_.load() == contact.at && contact.unreached.empty())
+    knew_all_at_ = std::max(knew_all_at_, contact.at);
 }
 
 void LeasePeriods::OnSignOfLife(Instant asked, bool stranded) {
@@ -244,36 +234,33 @@ void LeasePeriods::Renew(const Contact& contact, Instant now) {
   const bool is_news = contact.at >= contact_at_.load() ||
                        (is_whole && has_exceptions_ && contact.at + length_ > exceptions_.expiry);
   if (!is_news || ExpiryAfter(contact.at) <= now) return;
-  const bool is_wide = !is_whole && !contact.is_narrow;
   if (lease_period_ != kNoLeasePeriod) {
     // Nodes that have only just gone missing have until the expiry.
-    if (is_wide && !(are_wide_ && std::ranges::includes(exceptions_.unreached, contact.unreached)))
-      return;
-    const bool have_returned = !std::ranges::includes(contact.unreached, exceptions_.unreached);
-    if (have_returned && are_wide_) {
+    if (!std::ranges::includes(exceptions_.unreached, contact.unreached)) return;
+    if (contact.unreached != exceptions_.unreached) {
       Break();
-    } else if (now >= exceptions_.expiry &&
-               (have_returned || contact.informed_at > exceptions_.expiry)) {
+    } else if (now >= exceptions_.expiry && contact.informed_at > exceptions_.expiry) {
       Remember({lease_period_, began_, std::nullopt, exceptions_});
       return Begin(contact, now);
     }
   }
   if (lease_period_ == kNoLeasePeriod) return Begin(contact, now);
-  is_whole ? void(exceptions_ = {})
-           : exceptions_.Add({contact.unreached, contact_at_.load() + length_});
-  has_exceptions_ = !is_whole;
   contact_at_ = contact.at;
   stranded_from_ = !contact.stranded ? Instant::max() : is_whole ? now : exceptions_.expiry;
 }
 
 // The ranges that it misses may since have moved to nodes that it has never heard of. So their
-// silence goes on from the last lease period, or from when it last knew of all nodes.
+// silence counts from when it last reached all ranges, or knew of all nodes. A witness of release
+// 0.4 does not say when that was.
+Instant LeasePeriods::SilentSince(const Contact& contact, Instant now) const {
+  const bool says_when = contact.informed_at != Instant::min();
+  return std::max(knew_all_at_, says_when ? std::min(contact.informed_at, now) : started_);
+}
+
 void LeasePeriods::Begin(const Contact& contact, Instant now) {
-  const Instant silent_since = std::max({std::min(exceptions_.expiry - length_, contact_at_.load()),
-                                         std::min(contact.informed_at, now), started_});
   const bool is_whole = contact.unreached.empty();
-  exceptions_ = is_whole ? Exceptions{} : Exceptions{contact.unreached, silent_since + length_};
-  are_wide_ = !is_whole && !contact.is_narrow;
+  if (!is_whole) knew_all_at_ = SilentSince(contact, now);
+  exceptions_ = is_whole ? Exceptions{} : Exceptions{contact.unreached, knew_all_at_ + length_};
   has_exceptions_ = true;  // Until the last lease period has been withdrawn.
   contact_at_ = contact.at;
   stranded_from_ = contact.stranded ? now : Instant::max();
@@ -293,7 +280,7 @@ void LeasePeriods::Remember(Ended ended) {
   if (ended_[0].expiry) {
     first_remembered_ = ended_[0].lease_period + 1;
   } else {
-    ended_[1].exceptions.Add(ended_[0].exceptions);
+    ended_[1].exceptions = std::move(ended_[0].exceptions);
   }
   ended_.pop_front();
 }

@@ -37,10 +37,9 @@ struct Birth {
 // resumed. Nothing here stops a write, since the process could freeze after any check: each write
 // carries its due time and the exceptions to its owner, which does.
 //
-// For the ranges that are exceptions, the lease runs out by itself. When they change after that,
-// the lease period gives way to the next without a break, so that each connection finds the end of
-// the input that they apply to. Only narrow exceptions come and go like that. Wider ones look like
-// a partition, and end the lease period for all ranges.
+// A lease period also ends, for all ranges, when its exceptions change: a partition that hides some
+// memory nodes may hold any client's bytes too. When the same exceptions can be dated from later,
+// it gives way to the next without a break, so that each connection finds the end of its old input.
 //
 // A pause may also stop this process's clock. Only the witnesses' clocks show that, so a stretch
 // that too few of them span counts as such a pause. Those that answer first may have shared it, so
@@ -65,8 +64,6 @@ class LeasePeriods {
   // For a range that has had no quorum without those memory nodes at some time since the
   // silence began, the lease ran out at `expiry`, which is one length after that.
   struct Exceptions {
-    void Add(const Exceptions& others);
-
     std::vector<std::string> unreached;  // Sorted.
     Instant expiry = Instant::max();
   };
@@ -133,7 +130,6 @@ class LeasePeriods {
   Standing standing() const;
   // Nothing if this clock may have stood still since then, or if it has been forgotten.
   std::optional<Instant> ExpiryOf(LeasePeriod lease_period) const;
-  // Its own, and those of all that have followed it without a break.
   Exceptions ExceptionsOf(LeasePeriod lease_period) const;
   // Whether it has a lease that covers any range.
   bool MayWrite(Instant now) const {
@@ -181,6 +177,7 @@ class LeasePeriods {
   void LogChanges();
   // These need the mutex.
   void Renew(const Contact& contact, Instant now);
+  Instant SilentSince(const Contact& contact, Instant now) const;
   void Begin(const Contact& contact, Instant now);
   void Remember(Ended ended);
   void Break();
@@ -230,7 +227,7 @@ class LeasePeriods {
   alignas(kCacheLineSize) mutable std::mutex
       mutex_;              // Guards the rest, and each change of the lease period or its expiry.
   Exceptions exceptions_;  // Of the latest lease period. Only the loop changes them.
-  bool are_wide_ = false;
+  Instant knew_all_at_ = Instant::min();      // No range was on nodes that it had not heard of.
   Instant sign_of_life_at_ = Instant::min();  // The last that did for a contact.
   std::deque<Ended> ended_;                   // The latest, in order.
   LeasePeriod first_remembered_ = 1;

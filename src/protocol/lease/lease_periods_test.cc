@@ -46,7 +46,7 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
       lease_periods_.OnReading(witness_, {TheirClock(), asked, ExactNow()});
       if (has_steady_witness_)
         lease_periods_.OnReading("steady", {steady_clock_.Read(), asked, ExactNow()});
-      calls_roll_ ? lease_periods_.OnContact({asked, unreached_, false, is_narrow_, informed_at_})
+      calls_roll_ ? lease_periods_.OnContact({asked, unreached_, false, informed_at_})
                   : lease_periods_.OnSignOfLife(asked, /*stranded=*/false);
     }
   }
@@ -59,7 +59,6 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
   bool has_steady_witness_ = false;
   const Clock steady_clock_{*this};
   std::vector<std::string> unreached_;
-  bool is_narrow_ = false;
   bool calls_roll_ = true;
   Instant informed_at_ = Instant::min();
   std::vector<Instant> questions_;
@@ -86,7 +85,7 @@ TEST_F(LeasePeriodsTest, AFalseAlarmEndsNoLeasePeriodAndTheBoundEndsAny) {
   }
 }
 
-TEST_F(LeasePeriodsTest, WideExceptionsAreTheSameThroughoutALeasePeriod) {
+TEST_F(LeasePeriodsTest, ExceptionsAreTheSameThroughoutALeasePeriod) {
   unreached_ = {"b", "c"};
   Run(40ms);
   unreached_ = {};
@@ -109,58 +108,58 @@ TEST_F(LeasePeriodsTest, WideExceptionsAreTheSameThroughoutALeasePeriod) {
   EXPECT_FALSE(lease_periods_.Lasts(2));
 }
 
-TEST_F(LeasePeriodsTest, NarrowExceptionsRunOutByThemselves) {
-  is_narrow_ = true;
-  unreached_ = {"b", "c"};
-  Run(40ms);
-  unreached_ = {};
-  Run(1s);
-  EXPECT_EQ(lease_periods_.current(), 1);
-  EXPECT_FALSE(lease_periods_.standing().has_exceptions);
-
+TEST_F(LeasePeriodsTest, AllOldInputWasDueWhenTheNodesHadBeenMissedForALease) {
   const Instant expiry = lease_periods_.standing().expiry;
   unreached_ = {"b", "c"};
   Run(1s);
-  EXPECT_EQ(lease_periods_.current(), 1);
-  EXPECT_TRUE(lease_periods_.standing().has_exceptions);
   unreached_ = {};
   Run(1s);
-  EXPECT_EQ(lease_periods_.current(), 2);
-  EXPECT_TRUE(lease_periods_.Lasts(1));
-  EXPECT_EQ(lease_periods_.ExpiryOf(1), lease_periods_.standing().expiry);
-  EXPECT_EQ(lease_periods_.ExceptionsOf(1).expiry, expiry);
-  EXPECT_TRUE(lease_periods_.ExceptionsOf(2).unreached.empty());
-
-  Freeze(1s);
-  Run(1s);
+  ASSERT_EQ(lease_periods_.current(), 3);
   EXPECT_EQ(lease_periods_.ExpiryOf(1), expiry);
+  EXPECT_EQ(lease_periods_.ExpiryOf(2), expiry);
 }
 
-TEST_F(LeasePeriodsTest, AnOldLeasePeriodHasTheExceptionsOfAllThatFollowedIt) {
-  is_narrow_ = true;
+TEST_F(LeasePeriodsTest, AnOldLeasePeriodKeepsItsExceptionsHoweverManyFollowIt) {
   const Instant expiry = lease_periods_.standing().expiry;
+  unreached_ = {"b", "c"};
+  Run(1s);
   for (int count = 0; count < 300; ++count) {
-    unreached_ = {"b", count == 1 ? "d" : "c"};
-    Run(120ms);
-    unreached_ = {};
-    Run(30ms);
+    informed_at_ = now();
+    Run(150ms);
   }
-  ASSERT_EQ(lease_periods_.current(), 301);
-  EXPECT_EQ(lease_periods_.ExpiryOf(1), lease_periods_.standing().expiry);
-  EXPECT_EQ(lease_periods_.ExceptionsOf(1).expiry, expiry);
-  EXPECT_EQ(lease_periods_.ExceptionsOf(1).unreached, (std::vector<std::string>{"b", "c", "d"}));
-  EXPECT_EQ(lease_periods_.ExceptionsOf(299).unreached, (std::vector<std::string>{"b", "c"}));
+  ASSERT_EQ(lease_periods_.current(), 302);
+  EXPECT_EQ(lease_periods_.ExpiryOf(2), lease_periods_.standing().expiry);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(2).expiry, expiry);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(2).unreached, unreached_);
 }
 
 TEST_F(LeasePeriodsTest, ExceptionsDateFromLaterOnlyOnceAllNodesAreKnown) {
-  is_narrow_ = true;
   unreached_ = {"b", "c"};
   Run(5s);
-  EXPECT_EQ(lease_periods_.current(), 1);
+  EXPECT_EQ(lease_periods_.current(), 2);
   informed_at_ = now() - 1s;
   Run(5s);
-  EXPECT_EQ(lease_periods_.current(), 2);
-  EXPECT_EQ(lease_periods_.ExceptionsOf(2).expiry, informed_at_ + kLength);
+  EXPECT_EQ(lease_periods_.current(), 3);
+  EXPECT_TRUE(lease_periods_.Lasts(2));
+  EXPECT_EQ(lease_periods_.ExceptionsOf(3).expiry, informed_at_ + kLength);
+}
+
+// The range may have left the missed nodes for unknown ones at any time since.
+TEST_F(LeasePeriodsTest, SignsOfLifeDoNotDateExceptions) {
+  calls_roll_ = false;
+  Run(1s);
+  informed_at_ = now();
+  Run(1min);
+  calls_roll_ = true;
+  unreached_ = {"b", "c"};
+  Run(1s);
+  EXPECT_EQ(lease_periods_.ExceptionsOf(lease_periods_.current()).expiry, informed_at_ + kLength);
+}
+
+TEST_F(LeasePeriodsTest, NorDoesTheStartOfAProxy) {
+  LeasePeriods proxy(*this, kLength, [](Instant /*asked*/, auto /*urgency*/) {});
+  proxy.OnContact({.at = now(), .unreached = {"b", "c"}, .informed_at = now() - 1min});
+  EXPECT_EQ(proxy.ExceptionsOf(1).expiry, now() - 1min + kLength);
 }
 
 TEST_F(LeasePeriodsTest, SignsOfLifeDoOnlyUntilAConnectionWaits) {

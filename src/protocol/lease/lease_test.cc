@@ -104,7 +104,7 @@ class Leases : public testing::Test {
               }
             }
           },
-          [this] { return level_; });
+          [this] { return level_; }, [] { return std::map<std::string, std::string>(); });
       for (const Compute& compute : computes_) {
         loop_.listeners[compute.name + memory] = [&](auto stream) {
           lease_monitor.Accept(
@@ -200,7 +200,7 @@ TEST_F(Leases, AnOldReleaseIsOfferedRangesBeforeTheUpgradeIsFinished) {
 TEST_F(Leases, ANodeThatLacksTheLevelIsOfferedNothingAndCoversNothing) {
   MakeOld(computes_[1]);
   level_ = kKnownLevel;
-  computes_[1].lease_holder->Claim({1, 0, 9});
+  computes_[1].lease_holder->Claim({1, 0, 9}, kMemories);
   loop_.RunFor(1s);
   owner().lease_holder.reset();
   EXPECT_LT(TimeToTakeAll(), 1ms);
@@ -317,7 +317,7 @@ TEST_F(Leases, ADeposedOwnersClaimDoesNotCoverForItsDeadSuccessor) {
 TEST_F(Leases, EveryOtherLaneThatClaimsARangeHearsWhoServesIt) {
   for (Compute* compute : {&computes_[1], &computes_[2]}) {
     compute->lease_holder->AddLane(loop_, *compute);
-    for (const uint32_t lane : {0, 1}) compute->lease_holder->Claim({7, lane, 2});
+    for (const uint32_t lane : {0, 1}) compute->lease_holder->Claim({7, lane, 2}, kMemories);
   }
   computes_[1].Serve(7, 2);
   loop_.RunFor(1s);
@@ -326,7 +326,7 @@ TEST_F(Leases, EveryOtherLaneThatClaimsARangeHearsWhoServesIt) {
 }
 
 TEST_F(Leases, ARangeThatALiveNodeGaveUpIsOffered) {
-  owner().lease_holder->Claim({.range = 7});
+  owner().lease_holder->Claim({.range = 7}, kMemories);
   loop_.RunFor(1s);
   EXPECT_EQ(TakenCount(), 1);
   EXPECT_EQ(fenced_[7].epoch, 2);
@@ -392,13 +392,13 @@ TEST_F(ManyLeases, TwoSilentReplicasOfOneRangeFenceANodeThatOwnsNothing) {
   const LeasePeriod before = lease_periods.current();
   Stall(computes_[1], {"m0", "m1"});
   loop_.RunFor(90ms);
-  EXPECT_THAT(lease_periods.ExceptionsOf(before).unreached, testing::ElementsAre("m0", "m1"));
-  EXPECT_LE(lease_periods.ExceptionsOf(before).expiry, loop_.now());
+  EXPECT_LE(lease_periods.ExpiryOf(before).value(), loop_.now());
   loop_.RunFor(1s);
+  EXPECT_THAT(lease_periods.ExceptionsOf(before + 1).unreached, testing::ElementsAre("m0", "m1"));
   EXPECT_FALSE(lease_periods.MayWrite(loop_.now()));
   loop_.stalled.clear();
   loop_.RunFor(50ms);
-  EXPECT_EQ(lease_periods.current(), before + 1);
+  EXPECT_EQ(lease_periods.current(), before + 2);
   EXPECT_TRUE(lease_periods.MayWrite(loop_.now()));
 }
 
@@ -513,11 +513,46 @@ TEST_F(ManyLeases, ANewRouteSpreadsAtOnceOrElseThroughItsReplicas) {
   EXPECT_EQ(known_epoch(), 3);
 }
 
+TEST_F(ManyLeases, AMoveIsNotRepeatedByAllReplicasAndLeavesNoVacancy) {
+  const auto sends_while = [&](auto act) {
+    Load();
+    send_count_ = 0;
+    act();
+    loop_.RunFor(500ms);
+    return send_count_;
+  };
+  const size_t usual = sends_while([] {});
+  const size_t with_moves = sends_while([&] {
+    for (RangeId range = 1; range <= kRangeCount; ++range) {
+      computes_[1].Serve(range, 2);
+      owner().lease_holder->Claim({.range = range}, {});
+    }
+  });
+  // By the herald, and by the one replica that is a spare watcher.
+  EXPECT_LE(with_moves, usual + 2 * kRangeCount * (computes_.size() - 1));
+  EXPECT_EQ(TakenCount(), 0);
+}
+
+TEST_F(ManyLeases, AReleaseReachesTheAnnouncedReplicasAtOnce) {
+  owner().lease_holder->Claim({.range = 7}, {});
+  EXPECT_TRUE(loop_.RunUntil([&] { return TakenCount() == 1; }, 10 * kTimeout));
+}
+
+TEST_F(ManyLeases, ClaimsReachTheOtherNodesWithTheirNextBeats) {
+  computes_[1].Serve(7, 2);
+  loop_.RunFor(wire::kRareBeatPeriod + wire::kSlowBeatPeriod);
+  // They turn out to have left-over copies, whose offers would count.
+  fenced_[7].range.replicas = {lacking_.begin(), lacking_.end()};
+  lacking_.clear();
+  loop_.RunFor(15s);
+  EXPECT_EQ(TakenCount(), 0);
+}
+
 TEST_F(ManyLeases, ClaimsToOtherNodesRangesCauseNoSurveys) {
   loop_.RunFor(10s);
   survey_count_ = 0;
   for (RangeId range = 1000; range < 1100; ++range) {
-    owner().lease_holder->Claim({.range = range, .epoch = 1});
+    owner().lease_holder->Claim({.range = range, .epoch = 1}, {});
     loop_.RunFor(10ms);
   }
   EXPECT_LE(survey_count_, 2 * memories_.size());

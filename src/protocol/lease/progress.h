@@ -18,12 +18,14 @@ class Progress {
   Duration length() const { return length_; }
   Instant last() const { return last_; }
 
-  void Note(Instant time) {
-    if (time >= last_ + length_) {
+  void Note(Instant time) { Note(time, time); }
+  // For a reply that the client got between those times.
+  void Note(Instant earliest, Instant latest) {
+    if (latest >= last_ + length_) {
       gap_start_ = last_;
-      gap_end_ = time;
+      gap_end_ = std::max(gap_end_, latest);
     }
-    Excuse(time);
+    Excuse(earliest);
   }
   // Until then it was the client that held the work up.
   void Excuse(Instant time) { last_ = std::max(last_, time); }

@@ -12,7 +12,6 @@ constexpr int kAnswerCountMin = 2;
 constexpr Duration kPatience = 20ms;
 // The same for a node that no known set needs.
 constexpr Duration kOthersPatience = 250ms;
-constexpr size_t kNarrowCountMax = 2;
 
 }  // namespace
 
@@ -27,12 +26,13 @@ bool RollCall::ReplicaSet::CountsAt(Instant asked) const {
 }
 
 template <class Test>
-bool RollCall::ReplicaSet::MostPass(Test test) const {
-  return std::ranges::count_if(members, test, &Member::node) > std::ssize(members) / 2;
+bool RollCall::ReplicaSet::QuorumPasses(Test test) const {
+  const auto count = std::ranges::count_if(members, test, &Member::node);
+  return count > std::ssize(members) / 2 && count + 1 >= std::ssize(members);
 }
 
 bool RollCall::ReplicaSet::HasQuorumAt(Instant asked) const {
-  return MostPass([asked](const auto* node) { return node->second.answered >= asked; });
+  return QuorumPasses([asked](const auto* node) { return node->second.answered >= asked; });
 }
 
 template <class Test>
@@ -98,7 +98,8 @@ bool RollCall::IsStrandedWith(const std::set<std::string>& nodes) const {
   bool knows_any = false;
   for (const auto& [members, set] : sets_) {
     if (!set.routed) continue;
-    if (set.MostPass([&](const auto* node) { return nodes.contains(node->first); })) return false;
+    if (set.QuorumPasses([&](const auto* node) { return nodes.contains(node->first); }))
+      return false;
     knows_any = true;
   }
   return knows_any;
@@ -150,9 +151,7 @@ std::optional<Contact> RollCall::ContactAt(Instant asked) const {
     }
   }
   if (needed.empty()) return Contact{asked};
-  Contact contact{.at = asked,
-                  .stranded = knows_any && !reaches_any,
-                  .is_narrow = needed.size() <= kNarrowCountMax};
+  Contact contact{.at = asked, .stranded = knows_any && !reaches_any};
   // A range that is out of reach may be moving to any of the others.
   for (const auto& [name, node] : nodes_) {
     const bool is_away =

@@ -10,12 +10,13 @@ namespace weir::lease {
 
 // Turns the memory nodes' answers to a compute node's questions into Contacts. No fixed number of
 // answers would do: any two nodes that are missing may be taking a range's writes elsewhere. A
-// quorum is a plain majority here, as a set does not say whether it is in a swap.
+// quorum is all but one here, as a set does not say whether it is in a swap.
 //
 // A route may be out of date, so the sets that the memory nodes name count too. Quorums of
 // successive sets overlap, and each set is applied by a quorum before the next is logged. So a
 // quorum of an old set names a later one. If those copies are gone, their nodes say which set they
-// had last.
+// had last. A node that has forgotten that gives all memory nodes as the set, and all but one of
+// those have a quorum of any.
 class RollCall {
  public:
   using Members = std::vector<std::string>;
@@ -59,7 +60,7 @@ class RollCall {
   struct ReplicaSet {
     bool CountsAt(Instant asked) const;
     template <class Test>
-    bool MostPass(Test test) const;
+    bool QuorumPasses(Test test) const;
     bool HasQuorumAt(Instant asked) const;
 
     std::vector<Member> members;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/topology/replica_sets.h"
+
 namespace weir::lease {
 namespace {
 
@@ -89,7 +91,31 @@ TEST_F(RollCallTest, AMissedSetCountsUntilAQuorumOfItHasAnswered) {
   EXPECT_FALSE(roll_call_.HoldsReplicas("d"));
 }
 
-TEST_F(RollCallTest, OrUntilTheRoutesAreNewer) {
+TEST_F(RollCallTest, AQuorumOfAllNodesIsAllButOne) {
+  roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  roll_call_.OnMissed({"a", "b", "c", "d", "e"}, now_);
+  EXPECT_EQ(Settle("abc"), "de");
+  EXPECT_EQ(Round("abcd"), "");
+  EXPECT_EQ(Round("abc"), "");
+}
+
+TEST(ReplicaSetsTest, TheEmptySetStandsForThoseThatAreForgotten) {
+  ReplicaSets sets;
+  std::map<ReplicaSets::Members, uint64_t> versions;
+  for (int count = 0; count < 1000; ++count) {
+    const ReplicaSets::Members members = {std::to_string(count)};
+    ReplicaSets::Members counted;
+    sets.Change(counted, members);
+    sets.Change(counted, {});
+    versions[members] = sets.version();
+  }
+  const auto freed = sets.Freed();
+  EXPECT_LT(freed.size(), versions.size());
+  for (const auto& [members, version] : versions)
+    EXPECT_EQ(freed.contains(members), version > freed.at({}));
+}
+
+TEST_F(RollCallTest, AMissedSetCountsNoLongerOnceTheRoutesAreNewer) {
   roll_call_.SetReplicaSets({{"a", "b", "c"}});
   roll_call_.OnAnswer("c", now_);
   roll_call_.OnMissed({"b", "d", "e"}, now_);

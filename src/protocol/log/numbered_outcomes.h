@@ -3,9 +3,11 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -30,8 +32,8 @@ class NumberedOutcomes {
   void ForEach(Visit visit) const {
     size_t dropped_count = dropped_count_;
     for (const Piece& piece : pieces_) {
-      for (size_t i = dropped_count; i < piece.size(); ++i) {
-        if (!visit(piece[i].number, OutcomesOf(piece[i]))) return;
+      for (const Entry& entry : std::span(piece.entries).subspan(dropped_count)) {
+        if (!visit(entry.number, OutcomesOf(entry))) return;
       }
       dropped_count = 0;
     }
@@ -42,15 +44,24 @@ class NumberedOutcomes {
 
  private:
   static constexpr size_t kPieceSizeMax = 64;
+  static constexpr size_t kShortSizeMax = 7;  // Longer outcomes are in `long_`.
 
   struct Entry {
-    bool is_long() const { return size > bytes.size(); }
+    Entry(uint64_t of_write, std::string_view outcomes)
+        : number(of_write), size(std::min<size_t>(outcomes.size(), UINT8_MAX)) {
+      if (size > 0 && !is_long()) std::ranges::copy(outcomes, bytes.begin());
+    }
 
-    uint64_t number = 0;
-    uint8_t size = 0;
-    std::array<char, 7> bytes = {};  // Longer outcomes are in `long_`.
+    bool is_long() const { return size > kShortSizeMax; }
+
+    uint64_t number;
+    uint8_t size;
+    std::array<char, kShortSizeMax> bytes = {};
   };
-  using Piece = std::vector<Entry>;
+  struct Piece {
+    uint64_t start = 0;  // Its first number, unless it is the first piece.
+    std::vector<Entry> entries;
+  };
 
   std::string_view OutcomesOf(const Entry& entry) const {
     if (entry.is_long()) return long_.find(entry.number)->second;
@@ -58,6 +69,8 @@ class NumberedOutcomes {
   }
   // The piece in which the number belongs, and its place there. Requires that there is an entry.
   std::pair<size_t, size_t> PlaceOf(uint64_t number) const;
+  void MakeRoomAtEnd(uint64_t number);
+  bool InsertLate(uint64_t number, std::string_view outcomes);
   void Compact();
 
   // None is without an entry, except the only one.

@@ -11,12 +11,14 @@ namespace {
 
 TEST(NumberedOutcomes, AgreeWithAMapInAnyOrder) {
   std::mt19937_64 random(1);
-  for (const uint64_t spread : {1, 10, 300, 5000}) {
+  for (const uint64_t spread : {1, 10, 300, 5000, 2, 11, 301, 5001}) {
+    const bool has_outcomes = spread == 1 || spread % 10 == 0;
     NumberedOutcomes outcomes;
     std::map<uint64_t, std::string> model;
     for (uint64_t newest = 10'000; newest < 40'000; ++newest) {
       const uint64_t number = newest - random() % spread;
-      const std::string text(random() % 4 == 0 ? random() % 300 : random() % 9, 'a' + newest % 26);
+      const size_t size_max = !has_outcomes ? 0 : random() % 4 == 0 ? 299 : 8;
+      const std::string text(random() % (size_max + 1), 'a' + newest % 26);
       ASSERT_EQ(outcomes.Add(number, text), model.try_emplace(number, text).second);
       if (random() % spread == 0) {
         const uint64_t floor = newest + 2 - random() % (2 * spread);

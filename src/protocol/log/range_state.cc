@@ -1,7 +1,6 @@
 #include "protocol/log/range_state.h"
 
 #include "common/base/lists.h"
-#include "protocol/log/write_coder.h"
 
 namespace weir::log {
 namespace {
@@ -9,14 +8,15 @@ namespace {
 constexpr uint8_t kErasedFlag = 1;
 constexpr uint8_t kSwappingFlag = 2;
 constexpr uint8_t kWitnessesFlag = 4;
+constexpr uint8_t kTransactionsFlag = 8;
+constexpr uint8_t kSecondaryFlag = 64;
 
-bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
-  WriteCoder coder;
-  for (Reader reader(body); !reader.done();) {
-    Write write;
-    if (!coder.Get(reader, write)) return false;
-    state.retries.Add(write);
-    for (uint32_t i = 0; i < write.mutation_count; ++i) {
+bool ApplyEntries(RangeState& state, const Record& record, RangeState::OnMutation on_mutation) {
+  EntryCoder coder(record.kind());
+  for (Reader reader(record.body()); !reader.done();) {
+    Entry entry;
+    if (!coder.Get(reader, entry) || !state.Note(entry)) return false;
+    for (uint32_t i = 0; i < entry.write.mutation_count; ++i) {
       Mutation mutation;
       if (!reader(mutation)) return false;
       state.Note(mutation);
@@ -51,11 +51,14 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   child.identities.founders = state.identities.latest;
   child.reserved = split.reserved;
   child.erased = false;
+  child.secondary.loaded.clear();
   bounds.end = split.key;
   // Keys that are only given up may belong to a range of any age.
   state.end_epoch = split.child != 0 ? first.epoch : 0;
   NarrowPins(state);
   NarrowPins(child);
+  state.NarrowTransactions();
+  child.NarrowTransactions();
   Position lowest_pin = state.position();
   for (const Pin& pin : child.pins) lowest_pin = std::min(lowest_pin, pin.position);
   child.feed.Branch({split.child, state.position()}, lowest_pin);
@@ -93,6 +96,8 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   state.range.joined = state.history.epoch();
   if (!adds_keys) {
     state.feed = {};  // It follows a recovery, which may have lost what readers have had.
+    state.secondary = state.secondary.RecoveredIn(state.history.epoch());
+    if (retries.horizon != 0) state.retries.Forget(retries.horizon);
     return true;
   }
   state.feed.Join(join.feed, NewStream(state));
@@ -163,6 +168,12 @@ RangeState RangeState::Found(const Descriptor& range) {
   return {.range = range, .history = {.terms = {History::Term{}}}};
 }
 
+void RangeState::RecoverIn(const Phase& phase) {
+  if (phase.number <= secondary.phase.number) return;
+  RaiseLevel(*this, kSecondaryLevel);
+  secondary = Secondary{phase}.RecoveredIn(range.joined);
+}
+
 std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   Reader reader(bytes);
   uint8_t version = 0;
@@ -176,6 +187,11 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
       ((flags & kWitnessesFlag) != 0 &&
        (state.level < kWitnessLevel || !reader(state.witnesses))) ||
+      ((flags & kSecondaryFlag) != 0 &&
+       (state.level < kSecondaryLevel || !reader(state.secondary) || !state.secondary.valid())) ||
+      ((flags & kTransactionsFlag) != 0 &&
+       (state.level < kTransactionsLevel || !reader(state.intents, state.deliveries) ||
+        !state.has_transactions())) ||
       (version >= 5 && !reader.done() && !reader(state.feed))) {
     return std::nullopt;
   }
@@ -187,7 +203,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   state.erased = (flags & kErasedFlag) != 0;
   state.swapping = (flags & kSwappingFlag) != 0;
   const bool may_swap = version >= 5 && state.range.replicas.size() == Votes::kSwapSize;
-  if (flags >= 2 * kWitnessesFlag || (state.swapping && !may_swap)) return std::nullopt;
+  if ((flags & ~kSecondaryFlag) >= 2 * kTransactionsFlag || (state.swapping && !may_swap))
+    return std::nullopt;
   state.retries = RetryTable(retries);
   return state;
 }
@@ -201,13 +218,25 @@ Epoch RangeState::SettledEpoch() const {
   return terms.size() > 1 ? terms[terms.size() - 2].epoch : 0;
 }
 
+// One that was answered before some write of this log was sent has its decision or its intent here.
+UnixMs RangeState::WholeUntil() const {
+  uint64_t number = std::max(retries.HighestUpTo(UINT64_MAX), retries.horizon());
+  for (const IntentId id : intents.ids())
+    number = std::min<uint64_t>(number, intents.At(id).number);
+  return number / (1ms / 1ns);
+}
+
 std::string RangeState::Serialize() const {
   const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0) |
-                        (witnesses.empty() ? 0 : kWitnessesFlag);
+                        (witnesses.empty() ? 0 : kWitnessesFlag) |
+                        (secondary.valid() ? kSecondaryFlag : 0) |
+                        (has_transactions() ? kTransactionsFlag : 0);
   const bool has_spans = level > kFirstLevel && deadlines.has_gaps();
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, flags, level, time, deadline_min, deadline_max) +
          (witnesses.empty() ? "" : Encoded(witnesses)) +
+         (secondary.valid() ? Encoded(secondary) : "") +
+         (has_transactions() ? Encoded(intents, deliveries) : "") +
          (feed.stream() != 0 || has_spans ? Encoded(feed) : "") +
          (has_spans ? Encoded(deadlines) : "");
 }
@@ -216,6 +245,23 @@ const Pin* RangeState::FindPin(uint64_t snapshot) const {
   const auto found =
       std::ranges::find_if(pins, [&](const Pin& pin) { return pin.snapshot == snapshot; });
   return found == pins.end() ? nullptr : &*found;
+}
+
+bool RangeState::NoteLinked(const Entry& entry) {
+  if (level < kTransactionsLevel) return false;
+  if (entry.kind == Entry::Kind::kClose) return intents.Remove(entry.id);
+  if (entry.kind == Entry::Kind::kForget) return deliveries.Remove(entry.id);
+  if (entry.kind == Entry::Kind::kOpen) {
+    const std::optional<Intent> intent = intents.Add(entry.bodies);
+    if (intent) retries.RaiseFloor(intent->client, intent->number - intent->floor_distance);
+    return intent.has_value();
+  }
+  retries.Add(entry.write);
+  for (Reader reader(entry.bodies); !reader.done();) {
+    std::string_view delivery;
+    if (!reader(delivery) || !deliveries.Add(delivery)) return false;
+  }
+  return true;
 }
 
 bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split,
@@ -230,7 +276,8 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return true;
     }
     case Kind::kWrites:
-      return ApplyWrites(*this, record.body(), on_mutation);
+    case Kind::kEntries:
+      return ApplyEntries(*this, record, on_mutation);
     case Kind::kSplit:
       return ApplySplit(*this, record.body(), on_split);
     case Kind::kHorizon: {
@@ -268,6 +315,8 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return ApplyFeed(*this, record.body());
     case Kind::kWitnesses:
       return ApplyWitnesses(*this, record.body());
+    case Kind::kPhase:
+      return level >= kSecondaryLevel && Decode(record.body(), secondary) && secondary.valid();
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

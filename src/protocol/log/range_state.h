@@ -6,9 +6,11 @@
 #include <string>
 
 #include "protocol/log/deadline_spans.h"
+#include "protocol/log/entries.h"
 #include "protocol/log/history.h"
 #include "protocol/log/identities.h"
 #include "protocol/log/retry_table.h"
+#include "protocol/log/secondary.h"
 #include "protocol/log/witnesses.h"
 #include "protocol/topology/route.h"
 #include "protocol/topology/votes.h"
@@ -24,6 +26,8 @@ struct RangeState {
   Descriptor range;
   History history;
   RetryTable retries;
+  ByIntent<Intent> intents;
+  ByIntent<Delivery> deliveries;
   Identities identities;
   std::vector<Pin> pins;  // Each inside the range's bounds.
   Epoch end_epoch = 0;    // That of the split that made its end.
@@ -41,9 +45,13 @@ struct RangeState {
   // Finer than those bounds. They are stored only above the first level.
   DeadlineSpans deadlines{0, 0};
   std::vector<Witness> witnesses;
+  Secondary secondary;
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);
+
+  // For a range that a recovery founds: enters that phase as spoiled, unless it has come as far.
+  void RecoverIn(const Phase& phase);
 
   static std::optional<RangeState> Parse(std::string_view bytes);
   std::string Serialize() const;
@@ -60,7 +68,14 @@ struct RangeState {
       const Record& record, OnMutation on_mutation = [](const Mutation&) {},
       OnSplit on_split = [](const RangeState&) {}, OnJoin on_join = [] {});
 
-  // What Apply() does for each mutation.
+  // What Apply() does for each entry, apart from its mutations. False if it does not fit.
+  [[nodiscard]] bool Note(const Entry& entry) {
+    if (entry.kind != Entry::Kind::kWrite) return NoteLinked(entry);
+    retries.Add(entry.write);
+    return true;
+  }
+  [[nodiscard]] bool NoteLinked(const Entry& entry);
+  // And for each mutation.
   void Note(const Mutation& mutation) {
     erased = erased || !mutation.value || mutation.deadline != 0;
     if (mutation.deadline <= time) return;
@@ -70,11 +85,23 @@ struct RangeState {
     deadlines.Add(mutation.deadline, time);
   }
 
+  bool has_transactions() const { return !intents.empty() || !deliveries.empty(); }
+  // Of the tables that grow with the writes under way. Every take-over copies them.
+  size_t tables_size() const { return retries.bytes() + intents.bytes() + deliveries.bytes(); }
+  // Drops the intents and deliveries of keys outside the range.
+  void NarrowTransactions() {
+    intents.KeepOnly(range.bounds);
+    deliveries.KeepOnly(range.bounds);
+  }
+
   Votes votes() const { return {range.replicas, swapping}; }
   Position position() const { return history.end.position; }
   // The last epoch whose bounds are final in this log. A recovery begins with its start and its
   // replicas, and only its third record splits off the keys that it leaves alone.
   Epoch SettledEpoch() const;
+  // This log has its whole share of each transaction that was answered by then, if the clients'
+  // clocks are right. 0 if it cannot tell.
+  UnixMs WholeUntil() const;
   // Null if the snapshot has none here.
   const Pin* FindPin(uint64_t snapshot) const;
 };

@@ -203,6 +203,66 @@ TEST_F(RangeStateTest, AWitnessKeepsItsPositionUntilItIsRetiredAndGoesToAChild) 
   EXPECT_TRUE(plain.ends_with("\0\3\0\0\0"sv) && state_.Serialize().ends_with("\0\3\0\0\0"sv));
 }
 
+TEST_F(RangeStateTest, APhaseNeedsItsLevelAndGoesToAChildWithoutWhatIsLoaded) {
+  using namespace std::string_view_literals;
+  Secondary secondary;
+  constexpr std::string_view kSample = "\7\2\1p\x64\x6e\1\0\0\1\1a\1c"sv;
+  ASSERT_TRUE(Decode(kSample, secondary));
+  EXPECT_EQ(secondary, (Secondary{{7, Phase::Kind::kLoading, "p", 100, 110, 1}, 0, {{"a", "c"}}}));
+  EXPECT_FALSE(Append(Kind{24}, secondary));
+  ASSERT_TRUE(Append(Kind::kLevel, Level{kSecondaryLevel}));
+  ASSERT_TRUE(Append(Kind{24}, secondary));
+  EXPECT_TRUE(state_.Serialize().ends_with(std::string("\x40\3\0\0\0"sv) + std::string(kSample)));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  EXPECT_EQ(RangeState::Parse(state_.Serialize())->secondary, secondary);
+  EXPECT_EQ(RangeState::Parse(child_->Serialize())->secondary, Secondary{secondary.phase});
+}
+
+// Bytes as they are.
+struct Raw {
+  void PutTo(Writer& out) const {
+    for (const char byte : bytes) out(static_cast<uint8_t>(byte));
+  }
+  bool GetFrom(Reader& /*in*/) { return false; }
+
+  std::string_view bytes;  // All below 128.
+};
+
+// The encoded samples are never to be changed.
+TEST_F(RangeStateTest, IntentsAndDeliveriesNeedTheirLevelAndFollowTheirKeys) {
+  using namespace std::string_literals;
+  const std::string intent =
+      "\x24\7\0\0\0\0\0\0\0\1h\5\0\0\0\0\0\0\0\x2a\0\0\0\0\0\0\0\2\1p\1\5\3\4\1q\2"s;
+  const std::string delivery = "\x0d\x08\0\0\0\0\0\0\0\1c\2op"s;
+  const std::string open = "\2" + intent;
+  const std::string decide =
+      "\1\6\0\0\0\0\0\0\0\x2b\0\0\0\0\0\0\0\0\0\1\x0e"s + delivery + "\1c\1\1v";
+  const std::string close = "\3\7\0\0\0\0\0\0\0\1\1q\0"s;
+  const std::string forget = "\4\x08\0\0\0\0\0\0\0"s;
+  EXPECT_FALSE(Append(Kind{18}, Raw{open}));
+  ASSERT_TRUE(Append(Kind::kLevel, Level{kTransactionsLevel}));
+  ASSERT_TRUE(Append(Kind{18}, Raw{open + decide}));
+  EXPECT_TRUE(state_.Serialize().ends_with("\x08\3\0\0\0\1"s + intent + "\1" + delivery));
+  EXPECT_EQ(state_.retries.FloorOf(5), 40);
+  EXPECT_EQ(state_.retries.Find(5, 42), std::nullopt);
+  EXPECT_EQ(state_.retries.Find(6, 43), "");
+  state_ = RangeState::Parse(state_.Serialize()).value();
+  const Lock lock = state_.intents.At(7).locks.at(0);
+  EXPECT_EQ(std::tuple(lock.key, lock.mode, lock.amount, lock.floor, lock.ceiling),
+            std::tuple("p", Lock::Mode::kAdd, -3, INT64_MIN + 3, INT64_MAX - 4));
+
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  EXPECT_TRUE(state_.intents.empty() && child_->deliveries.empty());
+  EXPECT_EQ(state_.deliveries.At(8).operations, "op");
+  ASSERT_TRUE(Append(Kind{18}, Raw{forget}));
+  EXPECT_FALSE(state_.has_transactions());
+  state_ = *child_;
+  ASSERT_TRUE(Append(Kind{18}, Raw{close}));
+  EXPECT_FALSE(state_.has_transactions());
+  EXPECT_EQ(changes_, "c=v q=- ");
+  EXPECT_FALSE(Append(Kind{18}, Raw{close}));
+}
+
 TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
   const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
   ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));
@@ -227,6 +287,18 @@ TEST(History, LogsAgreeUpToTheShorterEndOfTheirLastSharedTerm) {
   EXPECT_EQ(owner.RankAt(300), Rank(2, 300));
   EXPECT_EQ(owner.RankAt(0), Rank());
   EXPECT_GT(owner.rank(), (History{{{1, 0}, {3, 80}}, {900}}.rank()));
+}
+
+TEST(RecoveredRange, BeginsSpoiledInTheLaterOfItsCopysPhaseAndTheClusters) {
+  RangeState state = RangeState::Found({1, {}, {"m0", "m1", "m2"}, /*joined=*/40});
+  state.RecoverIn({});
+  EXPECT_EQ(state.level, kFirstLevel);
+  const Phase following{5, Phase::Kind::kShown, "p", 100};
+  state.RecoverIn(following);
+  EXPECT_EQ(RangeState::Parse(state.Serialize()).value().secondary, (Secondary{following, 40}));
+  state.RecoverIn({6, Phase::Kind::kWritable, "p", 100});
+  state.RecoverIn(following);
+  EXPECT_FALSE(state.secondary.read_only());
 }
 
 }  // namespace

@@ -36,6 +36,8 @@ enum class Kind : uint8_t {
   kSwap = 15,
   kFeed = 16,
   kWitnesses = 17,  // See protocol/log/witnesses.h.
+  kEntries = 18,    // See protocol/log/entries.h.
+  kPhase = 24,      // See protocol/log/secondary.h.
 };
 
 // The end of a log: all that is needed to check or make the next record.

@@ -67,6 +67,11 @@ void RetryTable::Add(const Write& write) {
   if (clients_.size() > kClientCountMax) LimitClients();
 }
 
+void RetryTable::RaiseFloor(uint64_t client, uint64_t floor) {
+  RaiseFloor(FindOrAdd(client), floor);
+  LimitClients();
+}
+
 void RetryTable::LimitClients() {
   if (clients_.size() <= kClientCountMax) return;
   std::vector<uint64_t> newest;

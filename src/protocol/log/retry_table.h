@@ -57,6 +57,7 @@ class RetryTable {
 
   // A write that is there already keeps its outcomes.
   void Add(const Write& write);
+  void RaiseFloor(uint64_t client, uint64_t floor);
   // Takes in what another range remembers.
   void Merge(const Image& other);
   // Raises every client's floor to `horizon`, and drops the clients that have nothing above it.

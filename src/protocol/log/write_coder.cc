@@ -1,5 +1,7 @@
 #include "protocol/log/write_coder.h"
 
+#include "common/base/zigzag.h"
+
 namespace weir::log {
 namespace {
 
@@ -8,10 +10,6 @@ constexpr uint64_t kHasClient = 1;
 constexpr uint64_t kHasFloor = 2;
 constexpr uint64_t kHasOutcomes = 4;
 constexpr int kFlagCount = 3;
-
-// Makes small steps small numbers, backward ones too.
-uint64_t ZigZag(uint64_t step) { return step >> 63 != 0 ? ~(step << 1) : step << 1; }
-uint64_t UnZigZag(uint64_t coded) { return coded % 2 != 0 ? ~(coded >> 1) : coded >> 1; }
 
 }  // namespace
 

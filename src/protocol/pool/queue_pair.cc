@@ -55,6 +55,10 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     link_->batch_flushes = link_->posted.items().back().flushes = true;
   }
 
+  void Backdate(Duration age) override {
+    age_ms_ = static_cast<uint32_t>(std::clamp<int64_t>(age / 1ms, 0, UINT32_MAX));
+  }
+
   size_t unsent() const override {
     return link_ ? link_->batch.size() + link_->channel.stream().unsent() : 0;
   }
@@ -121,6 +125,9 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     ++link.batch_verb_count;
     link.batch_transfer_size += transfer_size;
     link.posted.Push(posted);
+    const uint32_t age_ms = std::exchange(age_ms_, 0);
+    if (age_ms > 0 && link.channel.stream().wire_version() >= kBackdateWireVersion)
+      Encode(link.batch, kBackdateCode, age_ms);
     return link.batch;
   }
 
@@ -217,6 +224,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   io::Loop& loop_;
   const io::Endpoint endpoint_;
   Listener& listener_;
+  uint32_t age_ms_ = 0;  // Of the next verb.
   std::optional<Link> link_;
   Duration round_trip_{};
   io::Deferred turn_end_{loop_, [this] { EndTurn(); }};

@@ -67,6 +67,8 @@ class QueuePair {
   // when all that the node had taken in by then is durable, and otherwise never. It adds nothing to
   // the batch, whose FLUSHes all travel as one flag.
   virtual void Flush() = 0;
+  // A region remembers its last use. The next verb counts as one that was `age` ago.
+  virtual void Backdate(Duration age) = 0;
 
   // Bytes posted but not yet sent.
   virtual size_t unsent() const = 0;

@@ -30,7 +30,7 @@ struct alignas(64) Region {
 
   // Held by Regions::Access(), because a region may be registered under several handles.
   std::mutex verb_mutex;
-  Instant used_at = Instant::min();  // By the last verb.
+  Instant used_at = Instant::min();  // By the last verb, less any age that it gave.
 };
 
 // The regions of one memory node. Thread-safe.

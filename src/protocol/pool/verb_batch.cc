@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/base/codec.h"
+#include "common/base/copy.h"
 #include "common/base/counter.h"
 #include "protocol/pool/verb_format.h"
 
@@ -26,6 +27,7 @@ bool Fits(uint64_t offset, uint64_t size, size_t limit) {
 // A verb with its arguments.
 struct Request {
   Verb verb = {};
+  uint32_t age_ms = 0;
   Fixed64 handle;
   uint64_t offset = 0;
   uint64_t size = 0;
@@ -35,7 +37,9 @@ struct Request {
 };
 
 bool Parse(Reader& batch, Request& request) {
-  if (!batch(request.verb, request.handle)) return false;
+  if (!batch(request.verb)) return false;
+  if (request.verb == Verb{kBackdateCode} && !batch(request.age_ms, request.verb)) return false;
+  if (!batch(request.handle)) return false;
   switch (request.verb) {
     case Verb::kRead:
       return batch(request.offset, request.size);
@@ -89,6 +93,7 @@ class Execution {
   }
 
   void RunVerb(const Request& request) {
+    used_at_ = now_ - request.age_ms * 1ms;
     switch (request.verb) {
       case Verb::kRead:
         return Read(request.handle, request.offset, request.size);
@@ -116,7 +121,7 @@ class Execution {
       if (!Fits(offset, bytes.size(), MemoryOf(region).size())) return false;
       if (region.on_append && offset != region.filled) return false;
       char* place = MemoryOf(region).data() + offset;
-      bytes.copy(place, bytes.size());
+      CopyBytes(bytes, place);
       if (region.accepts && !region.accepts({place, bytes.size()})) {
         List(VerbStatus::kRejected);
         return true;
@@ -152,7 +157,7 @@ class Execution {
   void Access(Handle handle, Body verb) {
     bool in_bounds = false;
     const auto use = [&](Region& region) {
-      region.used_at = std::max(region.used_at, now_);
+      region.used_at = std::max(region.used_at, used_at_);
       in_bounds = verb(region);
     };
     if (!regions_.Access(handle, use)) {
@@ -165,6 +170,7 @@ class Execution {
   Regions& regions_;
   Reader batch_;
   const Instant now_;
+  Instant used_at_;  // As the present verb has it.
   Buffer& results_;
   size_t verb_count_ = 0;
   size_t executed_count_ = 0;

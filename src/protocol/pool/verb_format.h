@@ -9,6 +9,10 @@ namespace weir::pool {
 // Opens every batch. Its verbs follow, and then whether it has a FLUSH.
 inline constexpr uint8_t kVerbFormatVersion = 2;
 
+// From that wire version, this code and an age in milliseconds may come before a verb.
+inline constexpr uint8_t kBackdateCode = 5;
+inline constexpr uint16_t kBackdateWireVersion = 14;
+
 inline constexpr size_t kBatchVerbsMax = 4096;
 // For one WRITE, and for all the READs of one batch together.
 inline constexpr size_t kTransferSizeMax = 24 * kMiB;

@@ -25,6 +25,8 @@ class SpentNotes {
   // call. `marked_end` says how much of a node's journal its mark in etcd covers.
   ByNode Find(const Inventories& inventories,
               absl::FunctionRef<uint64_t(const std::string& node)> marked_end);
+  // Then another survey should follow soon, as a drain may be waiting.
+  bool awaits_marks() const { return !buried_.notes.empty(); }
 
  private:
   // Notes that one survey showed to be spent, if the journals keep what it saw.

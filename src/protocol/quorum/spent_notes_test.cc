@@ -75,5 +75,20 @@ TEST_F(SpentNotesTest, OneOfARangeWithoutCopiesStaysUntilMarksCoverTheBurials) {
   EXPECT_TRUE(Frees());
 }
 
+TEST_F(SpentNotesTest, ACopyThatComesBackMustBeBuriedAndMarkedAnew) {
+  const wire::ReplicaSummary copy = nodes_["c"].replicas.front();
+  for (const char* member : {"a", "b", "c"}) nodes_[member].replicas.clear();
+  nodes_["c"].notes.value.journal_end = 7;
+  EXPECT_FALSE(FreesAtAll());
+  nodes_["c"].replicas = {copy};
+  EXPECT_FALSE(Frees());
+  nodes_["c"].replicas.clear();
+  nodes_["c"].notes.value.journal_end = 9;
+  marked_ends_["c"] = 7;
+  EXPECT_FALSE(FreesAtAll());
+  marked_ends_["c"] = 9;
+  EXPECT_TRUE(Frees());
+}
+
 }  // namespace
 }  // namespace weir::quorum

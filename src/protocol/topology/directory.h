@@ -48,13 +48,11 @@ class Directory {
   // The cluster's, to which owners raise their logs.
   void RaiseLevel(uint32_t level) {
     const std::lock_guard lock(mutex_);
-    level_ = std::max(level_, level);
+    level_ = std::max(level_.load(), level);
   }
 
-  uint32_t level() const {
-    const std::lock_guard lock(mutex_);
-    return level_;
-  }
+  // Every write asks for it, on every lane.
+  uint32_t level() const { return level_; }
 
   void SetRoster(std::vector<RunningNode> nodes) {
     const std::lock_guard lock(mutex_);
@@ -194,7 +192,7 @@ class Directory {
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
   std::set<std::string> draining_;
-  uint32_t level_ = kFirstLevel;
+  std::atomic<uint32_t> level_ = kFirstLevel;
   // Not ordered by address, or the simulator could not replay a seed.
   std::vector<std::pair<const void*, std::function<void()>>> listeners_;
 };

@@ -13,6 +13,7 @@ namespace weir {
 class ReplicaSets {
  public:
   using Members = std::vector<std::string>;
+  static constexpr uint64_t kVersionAtStart = 1;
 
   // `counted` is one copy's part in it. Without members it has none.
   void Change(Members& counted, const Members& members) {
@@ -37,6 +38,7 @@ class ReplicaSets {
     return sets;
   }
   // The last sets of the latest copies that have gone, each with the version at which one last did.
+  // The empty set stands for all that are forgotten, by the node's start or for lack of room.
   std::map<Members, uint64_t> Freed() const {
     const std::lock_guard lock(mutex_);
     return freed_;
@@ -48,13 +50,16 @@ class ReplicaSets {
   void NoteFreed(const Members& members) {
     freed_[members] = ++version_;
     if (freed_.size() <= kFreedCountMax) return;
-    freed_.erase(std::ranges::min_element(freed_, {}, [](const auto& set) { return set.second; }));
+    const auto oldest = std::ranges::min_element(std::next(freed_.begin()), freed_.end(), {},
+                                                 [](const auto& set) { return set.second; });
+    freed_.begin()->second = oldest->second;
+    freed_.erase(oldest);
   }
 
-  std::atomic<uint64_t> version_ = 1;
+  std::atomic<uint64_t> version_ = kVersionAtStart;
   mutable std::mutex mutex_;
   std::map<Members, size_t> copy_counts_;
-  std::map<Members, uint64_t> freed_;
+  std::map<Members, uint64_t> freed_ = {{Members(), kVersionAtStart}};
 };
 
 }  // namespace weir

@@ -7,13 +7,13 @@
 
 namespace weir {
 
-std::vector<std::string> ChooseWitnesses(const Descriptor& range,
+std::vector<std::string> ChooseWitnesses(const Descriptor& range, std::string_view owner,
                                          const std::vector<WitnessCandidate>& candidates,
                                          absl::FunctionRef<bool(const std::string&)> qualifies) {
   using Entry = std::pair<uint64_t, const WitnessCandidate*>;
   std::vector<Entry> order;
   for (const WitnessCandidate& one : candidates) {
-    if (!Has(range.replicas, one.node)) order.emplace_back(Hash(one.node, range.id), &one);
+    if (!Has(range.replicas, one.node)) order.emplace_back(Hash(one.node, Hash(owner)), &one);
   }
   std::ranges::sort(order, {}, &Entry::first);
   const auto first = std::ranges::find_if(

@@ -15,9 +15,9 @@ struct WitnessCandidate {
 };
 
 // Up to two nodes that are no members of the range, in two zones if there are two. So no zone's
-// loss takes both. They are the first that qualify in an order that is the range's own, which
-// spreads the witnesses evenly, and gives every owner the same answer. It asks about few others.
-std::vector<std::string> ChooseWitnesses(const Descriptor& range,
+// loss takes both. They are the first that qualify in an order that is the owning node's own. So
+// the notes of all its ranges share a few packets. It asks about few others.
+std::vector<std::string> ChooseWitnesses(const Descriptor& range, std::string_view owner,
                                          const std::vector<WitnessCandidate>& candidates,
                                          absl::FunctionRef<bool(const std::string&)> qualifies);
 

@@ -1,5 +1,7 @@
 #include "protocol/wire/batches.h"
 
+#include "common/base/zigzag.h"
+
 #include <cstring>
 
 namespace weir::wire {
@@ -23,10 +25,6 @@ enum ReadFlag : uint8_t {
   kHasStamp = 8,
   kUnchanged = 16,
 };
-
-// Makes small steps small numbers, backward ones too.
-uint64_t ZigZag(uint64_t step) { return step >> 63 != 0 ? ~(step << 1) : step << 1; }
-uint64_t UnZigZag(uint64_t coded) { return coded % 2 != 0 ? ~(coded >> 1) : coded >> 1; }
 
 // Writes one item, with a single look at the buffer's room.
 class ItemOut {

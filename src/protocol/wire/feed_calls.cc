@@ -3,6 +3,11 @@
 #include "common/base/hash.h"
 
 namespace weir::wire {
+namespace {
+
+constexpr uint32_t kDatedFlag = 64;
+
+}  // namespace
 
 uint64_t EdgesOf(const Bounds& keys, const Bounds& within) {
   const std::string& end = keys.EndsBefore(within.end) ? keys.end : within.end;
@@ -16,7 +21,9 @@ std::optional<uint64_t> ReadFeed::CheckMarks(absl::FunctionRef<bool(uint64_t)> f
 }
 
 void FeedEntry::PutTo(Writer& out) const {
-  out(2 * static_cast<uint32_t>(change.kind) + (is_first ? 1 : 0));
+  const bool is_dated = is_first && change.written_at_ms != 0;
+  out(2 * static_cast<uint32_t>(change.kind) + (is_first ? 1 : 0) + (is_dated ? kDatedFlag : 0));
+  if (is_dated) out(static_cast<UnixMs>(change.written_at_ms));
   if (is_first) out(offset, write_count, mark);
   out(change.key, change.kind == Change::Kind::kPut ? change.value : change.end,
       static_cast<UnixMs>(change.expires_at_ms));
@@ -25,8 +32,10 @@ void FeedEntry::PutTo(Writer& out) const {
 bool FeedEntry::GetFrom(Reader& in) {
   uint8_t tag = 0;
   UnixMs time = 0;
-  if (!in(tag)) return false;
-  change = {.kind = static_cast<Change::Kind>(tag / 2)};
+  UnixMs written_at = 0;
+  if (!in(tag) || ((tag & kDatedFlag) != 0 && !in(written_at))) return false;
+  change = {.kind = static_cast<Change::Kind>((tag & ~kDatedFlag) / 2),
+            .written_at_ms = static_cast<int64_t>(written_at)};
   is_first = tag % 2 != 0;
   if (change.kind > Change::Kind::kExpire || (is_first && !in(offset, write_count, mark)) ||
       !in(change.key, change.kind == Change::Kind::kPut ? change.value : change.end, time)) {

@@ -97,6 +97,7 @@ uint64_t EdgesOf(const Bounds& keys, const Bounds& within);
 // another history.
 struct ReadFeed {
   static constexpr OwnerCall kType = OwnerCall::kReadFeed;
+  static constexpr bool kNeedsHints = true;
   static constexpr Position kCommitPoint = UINT64_MAX;
   // Of the records that one call goes through, unless the first is larger.
   static constexpr size_t kSizeMax = 512 * kKiB;
@@ -111,7 +112,8 @@ struct ReadFeed {
     // Of the record before `next`, if that was just read. Only owners know whose log a stream is,
     // so a memory node may leave it to them to mark `next`.
     Fixed64 checksum;
-    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum)
+    Since<14, bool, IfUnknown::kOmit> at_link;  // It has stopped for that.
+    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum, at_link)
   };
 
   Bounds interval;  // Not empty.
@@ -124,7 +126,12 @@ struct ReadFeed {
   uint64_t size_wanted = 0;
   // Where the reader will stop, in this stream or in one that it leads to.
   std::optional<FeedPlace> until;
-  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until)
+  // A link is a trace of a transaction across groups among its keys. It stops before the first,
+  // unless it is reading a batch. A reader that says neither knows no batches, and gets kDenied.
+  Since<14, std::optional<bool>, IfUnknown::kOmit> passes_links;
+  Since<14, bool, IfUnknown::kOmit> wants_times;
+  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, passes_links,
+              wants_times)
 
   // Checks the marks that are given for the place `from`, and returns the one to go on with, or 0
   // if there is none. Nothing if one does not fit.
@@ -136,7 +143,7 @@ struct ReadFeed {
 };
 
 struct FeedEntry {
-  Change change;  // Without `ends_transaction`.
+  Change change;  // Without `ends_transaction`. Only a first one has `written_at_ms`, if wanted.
   // Only for a transaction's first change: its place, with the position counted from the call's.
   bool is_first = false;
   uint64_t offset = 0;
@@ -151,6 +158,7 @@ struct FeedEntry {
 // needed. kExpired if the node lacks them, and kRetry if it may yet get them.
 struct ReadLog {
   static constexpr ReplicaCall kType = ReplicaCall::kReadLog;
+  static constexpr bool kNeedsHints = true;
   using Reply = ReadFeed::Reply;
 
   ReadFeed read;
@@ -187,7 +195,9 @@ struct ListLogFiles {
   };
 
   uint64_t after = 0;  // The `last` of the page before.
-  WEIR_FIELDS(after)
+  // The extents may then be any that have the same positions as the files, and so far fewer.
+  Since<14, bool, IfUnknown::kOmit> merged;
+  WEIR_FIELDS(after, merged)
 };
 
 // Has the node copy a peer's file. kExpired if that is gone, and kTooLarge if there is no room.

@@ -104,7 +104,8 @@ struct Renewal {
   WEIR_FIELDS(asked, is_brief)
 };
 
-// The last replica set of a copy that is gone.
+// The last replica set of a copy that is gone. For the copies that a node has forgotten, it is the
+// list of all memory nodes.
 struct FreedSet {
   std::vector<std::string> members;
   uint64_t age = 0;  // In nanoseconds.
@@ -121,7 +122,7 @@ struct Renewed {
   Fixed64 clock;  // The memory node's, in nanoseconds from a random start.
   // Those of all its copies, at first and whenever they have changed.
   Since<12, std::optional<std::vector<std::vector<std::string>>>, IfUnknown::kOmit> replica_sets;
-  // With those, the latest ones since its start.
+  // With those.
   Since<13, std::vector<FreedSet>, IfUnknown::kOmit> freed_sets;
   WEIR_FIELDS(asked, clock, replica_sets, freed_sets)
 };

@@ -1,7 +1,10 @@
 #include "protocol/wire/operations.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/base/keys.h"
 #include "common/base/numbers.h"
+#include "common/base/zigzag.h"
 
 namespace weir::wire {
 namespace {
@@ -12,18 +15,13 @@ constexpr uint8_t kFailed = 3;
 constexpr uint8_t kHasNumbers = 4;
 constexpr uint8_t kHasExpiry = 8;
 
-constexpr uint32_t kFloorsLevel = 3;
-
-// Keeps small negative numbers short.
-uint64_t ZigZag(int64_t number) {
-  return (static_cast<uint64_t>(number) << 1) ^ (number < 0 ? UINT64_MAX : 0);
-}
+constexpr uint32_t kTransactionsLevel = 3;
 
 template <class Signed>
 bool ReadSigned(Reader& reader, Signed& number) {
   std::make_unsigned_t<Signed> bits = 0;
   if (!reader(bits)) return false;
-  number = static_cast<Signed>((bits >> 1) ^ -(bits & 1));
+  number = static_cast<Signed>(UnZigZag(bits));
   return true;
 }
 
@@ -78,7 +76,48 @@ bool ReadOutcome(Reader& reader, Outcome& outcome) {
                                     reader(outcome.old_size, outcome.new_value, outcome.watch));
 }
 
+[[gnu::always_inline]] inline bool ReadOperation(Reader& reader, Operation& step) {
+  uint8_t form = 0;  // Its expiry, and in the lowest bit whether numbers follow.
+  if (!reader(step.kind, step.condition, step.report, step.key, step.value, step.expected, form))
+    return false;
+  step.expiry = static_cast<Operation::Expiry>(form >> 1);
+  if (!IsKnown(step) || (SetsDeadline(step) && !ReadSigned(reader, step.expiry_ms))) return false;
+  const bool has_numbers = form & 1;
+  return !has_numbers || (ReadSigned(reader, step.first) && ReadSigned(reader, step.last) &&
+                          ReadSigned(reader, step.amount) && reader(step.watch));
+}
+
+size_t SizeOf(const Operation& step) {
+  return kStepOverhead + step.key.size() + step.value.size() + step.expected.size();
+}
+
+Status ValidateAcrossGroups(std::span<const Operation> steps, size_t size, uint32_t level) {
+  const auto refusal = [](std::string_view why) { return Status{Status::Code::kCrossGroup, why}; };
+  if (level < kTransactionsLevel) return kNeedsUpgrade;
+  // The client adds a step that only names the home.
+  const Operation& first = steps.front();
+  const size_t lead_count = first.kind == Operation::Kind::kRead && !ReadsKey(first) ? 1 : 0;
+  if (size - lead_count * SizeOf(first) > kSpreadSizeMax)
+    return refusal("a transaction across groups is limited to 1 MiB");
+  if (steps.size() - lead_count > kSpreadStepCountMax)
+    return refusal("a transaction across groups is limited to 8,192 steps");
+  if (steps.size() <= kGroupCountMax) return {};
+  absl::flat_hash_set<std::string_view> groups;
+  for (const Operation& step : steps) {
+    groups.insert(GroupOf(step.key));
+    if (groups.size() > kGroupCountMax) return refusal("a transaction is limited to 256 groups");
+  }
+  return {};
+}
+
 }  // namespace
+
+bool SpansGroups(std::span<const Operation> steps) {
+  if (steps.size() < 2) return false;
+  const std::string_view group = GroupOf(steps.front().key);
+  return std::ranges::any_of(steps.subspan(1),
+                             [&](const Operation& step) { return GroupOf(step.key) != group; });
+}
 
 char* PutOperation(char* out, const Operation& step) {
   for (const auto tag : {static_cast<uint8_t>(step.kind), static_cast<uint8_t>(step.condition),
@@ -111,19 +150,14 @@ bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations
   operations.clear();
   for (Reader reader(bytes); !reader.done();) {
     if (operations.size() == std::min(count_max, kTransactionSizeMax / kStepOverhead)) return false;
-    Operation& step = operations.emplace_back();
-    uint8_t form = 0;  // Its expiry, and in the lowest bit whether numbers follow.
-    if (!reader(step.kind, step.condition, step.report, step.key, step.value, step.expected,
-                form)) {
-      return false;
-    }
-    step.expiry = static_cast<Operation::Expiry>(form >> 1);
-    if (!IsKnown(step) || (SetsDeadline(step) && !ReadSigned(reader, step.expiry_ms))) return false;
-    const bool has_numbers = form & 1;
-    if (has_numbers && !(ReadSigned(reader, step.first) && ReadSigned(reader, step.last) &&
-                         ReadSigned(reader, step.amount) && reader(step.watch))) {
-      return false;
-    }
+    if (!ReadOperation(reader, operations.emplace_back())) return false;
+  }
+  return true;
+}
+
+bool AllOperations(std::string_view bytes, absl::FunctionRef<bool(const Operation&)> passes) {
+  for (Reader reader(bytes); !reader.done();) {
+    if (Operation step; !ReadOperation(reader, step) || !passes(step)) return false;
   }
   return true;
 }
@@ -142,7 +176,7 @@ Status Validate(std::span<const Operation> operations, uint32_t level) {
     }
     const bool has_bound = ComparesIntegers(step.condition);
     if (has_bound && !ParseInteger(step.expected)) return {Status::Code::kInvalid, kNotAnInteger};
-    if (level < kFloorsLevel && (has_bound || step.kind == Operation::Kind::kAdd)) {
+    if (level < kTransactionsLevel && (has_bound || step.kind == Operation::Kind::kAdd)) {
       return kNeedsUpgrade;
     }
     if (step.expiry_ms != 0 && !SetsDeadline(step)) {
@@ -163,12 +197,9 @@ Status Validate(std::span<const Operation> operations, uint32_t level) {
         (step.amount < 0 || step.amount > &operations.back() - &step)) {
       return {Status::Code::kInvalid, "a step can skip only steps that follow it"};
     }
-    if (&step != operations.data() && GroupOf(step.key) != GroupOf(operations.front().key)) {
-      return {Status::Code::kCrossGroup,
-              "the keys must be equal up to the end of their first {...}"};
-    }
-    total += kStepOverhead + step.key.size() + step.value.size() + step.expected.size();
+    total += SizeOf(step);
   }
+  if (SpansGroups(operations)) return ValidateAcrossGroups(operations, total, level);
   return total > kTransactionSizeMax ? *StatusOf(Failure::kTransactionSize) : Status{};
 }
 

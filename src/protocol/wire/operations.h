@@ -2,6 +2,8 @@
 
 // A transaction's steps, its outcomes and a scan's rows, each encoded one after another.
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <span>
 #include <vector>
@@ -25,6 +27,17 @@ inline size_t KeyOffsetOf(const Operation& step) {
 [[nodiscard]] bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations,
                                     size_t count_max = SIZE_MAX);
 
+// Decodes one at a time, and so needs no memory for them. False if one is malformed too.
+bool AllOperations(std::string_view bytes, absl::FunctionRef<bool(const Operation&)> passes);
+
+// Has steps that were decoded from some bytes point into a copy of those.
+inline void Repoint(std::span<Operation> steps, std::string_view bytes, std::string_view copy) {
+  for (Operation& step : steps) {
+    for (std::string_view* field : {&step.key, &step.value, &step.expected})
+      *field = copy.substr(field->empty() ? 0 : field->data() - bytes.data(), field->size());
+  }
+}
+
 // The key of the first operation. It is empty if that is malformed.
 inline std::string_view FirstKeyOf(std::string_view bytes) {
   Operation::Kind kind{};
@@ -45,10 +58,14 @@ inline constexpr Status kUnknownField{
     Status::Code::kInvalid, "a reserved field is not zero: the program needs a newer library"};
 
 inline constexpr Status kNeedsUpgrade{
-    Status::Code::kInvalid, "ADDBY, IFGE and IFLE need `weir upgrade finish` to be run first"};
+    Status::Code::kInvalid,
+    "ADDBY, IFGE, IFLE and transactions across groups need `weir upgrade finish` to be run first"};
 
-// The limits and the one-group rule. The message is a constant. A step must also be known to every
-// owner at the cluster's level, since any of them may get a retry.
+// If they do, the group of the first is the transaction's home.
+bool SpansGroups(std::span<const Operation> steps);
+
+// The limits. The message is a constant. A step must also be known to every owner at the cluster's
+// level, since any of them may get a retry.
 Status Validate(std::span<const Operation> operations, uint32_t level = kKnownLevel);
 
 // True for a put or an erase that needs no decision.
@@ -96,6 +113,10 @@ inline bool ReadsKey(const Operation& step) {
          step.expiry == Operation::Expiry::kKeep ||
          (step.condition != Operation::Condition::kAlways &&
           step.condition != Operation::Condition::kUnchanged);
+}
+
+inline bool UsesWatch(const Operation& step) {
+  return step.kind == Operation::Kind::kWatch || step.condition == Operation::Condition::kUnchanged;
 }
 
 inline bool ReportsBytes(const Operation& step) {

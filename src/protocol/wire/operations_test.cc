@@ -81,11 +81,20 @@ TEST(Operations, LimitsAreInclusive) {
   EXPECT_EQ(Verdict(std::vector(600'000, Operation{})), kInvalid);
 }
 
-TEST(Operations, KeysMustShareAGroup) {
-  EXPECT_EQ(Verdict({{.key = "t/{1}a"}, {.key = "t/{1}b"}}), kOk);
-  EXPECT_EQ(Verdict({{.key = "plain"}, {.key = "plain"}}), kOk);
-  EXPECT_EQ(Verdict({{.key = "t/{1}a"}, {.key = "u/{1}a"}}), kCrossGroup);
-  EXPECT_EQ(Verdict({{.key = "a"}, {.key = "a"}, {.key = "b"}}), kCrossGroup);
+TEST(Operations, SeveralGroupsNeedTheLevel) {
+  const auto passes = [](const std::vector<Operation>& steps) { return Validate(steps, 2).ok(); };
+  EXPECT_TRUE(passes({{.key = "t/{1}a"}, {.key = "t/{1}b"}}));
+  EXPECT_TRUE(passes({{.key = "plain"}, {.key = "plain"}}));
+  EXPECT_FALSE(passes({{.key = "t/{1}a"}, {.key = "u/{1}a"}}));
+  EXPECT_FALSE(passes({{.key = "a"}, {.key = "a"}, {.key = "b"}}));
+  EXPECT_EQ(Verdict({{.key = "a"}, {.key = "b"}}), kOk);
+}
+
+TEST(Operations, TheStepThatNamesTheHomeIsNotCounted) {
+  const std::string value(kSpreadSizeMax - 2 * (kStepOverhead + 1), 'v');
+  const Operation large{Kind::kPut, "a", value};
+  EXPECT_EQ(Verdict({{.key = "b"}, large, {Kind::kPut, "b"}}), kOk);
+  EXPECT_EQ(Verdict({{.key = "b"}, large, {Kind::kPut, "b", "v"}}), kCrossGroup);
 }
 
 TEST(Operations, OnlyPlainPutsAndErasesAreBlind) {

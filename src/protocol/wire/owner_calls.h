@@ -7,6 +7,7 @@
 
 #include "common/base/level.h"
 #include "common/rpc/code.h"
+#include "protocol/log/secondary.h"
 #include "protocol/topology/route.h"
 
 namespace weir::wire {
@@ -42,11 +43,14 @@ enum class OwnerCall : uint8_t {
   kJoin = 21,
   kConfirm = 22,
   kPreparePurge = 45,
+  kEnterPhase = 46,
+  kLoadRows = 47,
   kRecallCommit = 48,
   kHotKeys = 60,
   kAwaitLoad = 61,
   kSampleLoad = 62,
   kCover = 23,
+  kIntentBatch = 52,
 };
 
 // A range has one more only for the moment in which a replica is replaced.
@@ -94,6 +98,9 @@ struct Write {
   // The detail of the kBusy for a write that may have been overtaken.
   static constexpr std::string_view kOvertaken =
       "the write was delayed, and another connection may have used its keys meanwhile";
+  // Likewise, if it is late only by the silence of `unreached`. No later birth helps it then.
+  static constexpr std::string_view kOutOfTouch =
+      "the node was out of touch with most of the key's copies";
   struct Reply {
     std::string_view outcomes;  // See protocol/wire/operations.h.
     WEIR_FIELDS(outcomes)
@@ -162,10 +169,9 @@ struct Vouch {
     Fixed64 answered;
     std::vector<std::string> unreached;
     bool stranded = false;
-    // These two only go with `unreached`.
-    Since<14, bool, IfUnknown::kOmit> is_narrow;
+    // This only goes with `unreached`.
     Since<14, std::optional<Fixed64>, IfUnknown::kOmit> informed;  // By the lane's clock.
-    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, is_narrow, informed)
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, informed)
   };
 
   bool at_once = false;  // A recent contact will do.
@@ -218,7 +224,9 @@ struct Scan {
   // holds of the interval.
   Fixed64 snapshot;
   ReadingParty party;
-  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party)
+  // Of a secondary: kLatest is what it has loaded so far, and not the point that it shows.
+  Since<14, bool> as_loaded;
+  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party, as_loaded)
 };
 
 // The times by which the keys at a position may be said to have expired: all from `from` up to but
@@ -243,12 +251,25 @@ struct TimeStop {
   WEIR_FIELDS(time, reached, reader)
 };
 
+// A position may be read only if no transaction across groups has one of the keys locked there,
+// which a busy range seldom comes to by itself. So a hold without `freeze` that has a drain takes
+// the keys from the transactions that are undecided, and is answered once the others have ended. It
+// keeps all of them off until a freeze with the same drain comes, or its time is up.
+struct Drain {
+  Fixed64 id;  // Random; 0 for no drain.
+  uint32_t length_ms = 0;
+  WEIR_FIELDS(id, length_ms)
+
+  bool operator==(const Drain&) const = default;
+};
+
 // The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
 // no further write until every holder has released it or a limit is reached. If ranges that cover
 // some keys were all held, and all were released with success after the last Hold was answered,
 // then there was an instant at which each stood at its position.
 //
-// Without `freeze` it names a confirmed position of this one range, and needs no Release.
+// Without `freeze` it names a confirmed position of this one range, and needs no Release. It waits
+// until its keys are not locked, whereas a freeze fails.
 //
 // With `watch` it holds and confirms nothing either. If Gets that were sent after the last such
 // Hold was answered find their keys `unchanged`, there was an instant at which all had those
@@ -257,13 +278,17 @@ struct Hold {
   static constexpr OwnerCall kType = OwnerCall::kHold;
   // A freeze ends once it has delayed a commit by this much, and otherwise after kLengthMax.
   static constexpr Duration kDelayMax = 20ms;
-  static constexpr Duration kLengthMax = 400ms;
+  static constexpr Duration kLengthMax = 400ms;  // Of a drain too.
+  static constexpr size_t kListedCountMax = 32;
+  // The detail of a kRetry.
+  static constexpr std::string_view kLocked = "a transaction across groups has the keys locked";
   struct Reply {
     Stamp at;
     Route route;  // With the bounds at `at`.
     Fixed64 hold;
     ExpiryTimes times;
-    WEIR_FIELDS(at, route, hold, times)
+    Since<14, bool, IfUnknown::kOmit> met_locks;
+    WEIR_FIELDS(at, route, hold, times, met_locks)
   };
 
   std::string_view key;
@@ -274,7 +299,12 @@ struct Hold {
   TimeStop stop;
   ReadingParty party;
   Since<14, Bounds, IfUnknown::kOmit> keys;  // No others will be read at the position.
-  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys)
+  // Unless it is empty, only these of them. They are encoded one after another.
+  Since<14, std::string, IfUnknown::kOmit> listed;
+  Since<14, Drain, IfUnknown::kOmit> drain;
+  WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys, listed, drain)
+
+  bool drains() const { return !freeze && drain.value.id != 0; }
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
@@ -288,14 +318,16 @@ struct Release {
 };
 
 // A Hold of all the ranges that the key's lane serves of the interval. So a freeze of thousands of
-// ranges takes the client no longer than a call for each lane. Without `freeze` it only names them.
+// ranges takes the client no longer than a call for each lane. Without `freeze` it names them,
+// once each has had a moment without locks.
 struct HoldLane {
   static constexpr OwnerCall kType = OwnerCall::kHoldLane;
   struct Reply {
     Route route;                // Of the key.
-    std::vector<Route> others;  // Without `freeze`. None is confirmed.
+    std::vector<Route> others;  // Without `freeze` or a drain. None is confirmed.
     Fixed64 hold;
-    WEIR_FIELDS(route, others, hold)
+    Since<14, bool, IfUnknown::kOmit> met_locks;
+    WEIR_FIELDS(route, others, hold, met_locks)
   };
 
   std::string_view key;
@@ -303,7 +335,10 @@ struct HoldLane {
   bool freeze = false;
   TimeStop stop;
   ReadingParty party;
-  WEIR_FIELDS(key, interval, freeze, stop, party)
+  Since<14, Drain, IfUnknown::kOmit> drain;
+  WEIR_FIELDS(key, interval, freeze, stop, party, drain)
+
+  bool drains() const { return !freeze && drain.value.id != 0; }
 };
 
 // Only keys inside the bounds may be read at the position.
@@ -447,8 +482,10 @@ struct Take {
   std::string end_below;
   // With `surveyed`: no other memory node can come back, as the recovery has retired them.
   Since<14, bool> others_retired;
+  // With `found` and `accept_loss`: the cluster's latest. The range begins in none before it.
+  Since<14, log::Phase> phase{};
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
-              ancestor_joined, sole_copy, surveyed, end_below, others_retired)
+              ancestor_joined, sole_copy, surveyed, end_below, others_retired, phase)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
@@ -537,6 +574,17 @@ struct Difference {
   WEIR_FIELDS(keys, nodes)
 };
 
+// One of a range's intents or deliveries that has lasted for over a second.
+struct StuckTransaction {
+  static constexpr size_t kCountMax = 100;  // Of one range.
+
+  std::string own_key;
+  std::string other_key;  // Of the group that it waits for.
+  WEIR_FIELDS(own_key, other_key)
+
+  bool operator==(const StuckTransaction&) const = default;
+};
+
 struct OwnedRange {
   Route route;  // Without replicas until a take-over has adopted a log.
   bool serving = false;
@@ -564,8 +612,12 @@ struct OwnedRange {
   Fixed64 blocking_snapshot;  // The oldest, if it has so many that it refuses more; otherwise 0.
   // The silent last owner for which the take-over waits without limit; empty if there is none.
   Since<13, std::string, IfUnknown::kOmit> awaited_owner;
+  // Without these braces GCC 12 crashes on a list that leaves the fields out.
+  Since<14, log::Phase, IfUnknown::kOmit> phase{};
+  Since<14, std::vector<StuckTransaction>, IfUnknown::kOmit> stuck_transactions{};
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
-              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner)
+              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner,
+              phase, stuck_transactions)
 };
 
 // Since the lane started.
@@ -575,8 +627,11 @@ struct LaneTotals {
   uint64_t writes = 0;  // Acknowledged.
   uint64_t late_writes = 0;
   uint64_t refused_writes = 0;
-  uint64_t reads = 0;  // Lookups and pages of scans.
-  WEIR_FIELDS(writes, late_writes, refused_writes, reads)
+  uint64_t reads = 0;                                   // Lookups and pages of scans.
+  Since<14, uint64_t, IfUnknown::kOmit> failed_guards;  // Transactions that a check has ended.
+  Since<14, uint64_t, IfUnknown::kOmit> aborts;  // Locks that were given up, to be taken again.
+  Since<14, uint64_t, IfUnknown::kOmit> lock_waits;
+  WEIR_FIELDS(writes, late_writes, refused_writes, reads, failed_guards, aborts, lock_waits)
 };
 
 // The ranges that this lane serves or is taking over.

@@ -88,7 +88,7 @@ struct Fence {
     bool outvoted = false;         // See Credence.
     Since<13, bool, IfUnknown::kOmit> started_unmarked;  // Only release 0.4.1 sets or reads it.
     Since<14, Beginning, IfUnknown::kOmit> began;        // Only for a take-over.
-    // For so long at least, no owner has written to this copy or confirmed a read by it.
+    // For so long at least, no request has come that an owner has answered by this copy.
     Since<14, uint64_t, IfUnknown::kOmit> unused_for_us;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
@@ -119,8 +119,10 @@ struct Fence {
   bool wants_room = false;  // The caller means to append to the log.
   // The highest that the caller knows. A node at a higher one promises nothing: kUnsupported.
   uint32_t known_level = kKnownLevel;
+  // With `found`, as in Take. kRetry unless the node has the level that it needs.
+  Since<14, log::Phase> phase{};
   WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial,
-              wants_room, known_level)
+              wants_room, known_level, phase)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.
@@ -156,8 +158,10 @@ struct Sync {
   std::vector<std::string> lost;  // The members that are declared lost.
   // As quorum::Freeing allows, the keys from this one on, if the range no longer has them.
   std::optional<std::string> may_drop_from;
-  bool sole_copy = false;  // As in Take.
-  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_from, sole_copy)
+  bool sole_copy = false;                               // As in Take.
+  Since<14, uint32_t, IfUnknown::kOmit> unused_for_ms;  // As in Fence::Reply.
+  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_from, sole_copy,
+              unused_for_ms)
 };
 
 // Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a

@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <vector>
 
 #include "proxy/resp/test_rig.h"
 
@@ -70,6 +71,27 @@ struct OverloadTest : testing::Test {
       for (PacedClient& client : clients) client.Read(rig.loop.now());
       rig.store.data.clear();
     }
+  }
+
+  // The store has no limit. Each of the round trips, in milliseconds, lasts for 100 ms in turn.
+  void RunAtDistance(PacedClient& client, Duration length, size_t pace,
+                     const std::vector<size_t>& round_trips) {
+    client.tally = {};
+    std::deque<size_t> sent_counts;
+    for (size_t counted = 0; length > 0ms; length -= 1ms) {
+      client.Send(rig.loop.now(), pace);
+      for (int i = 0; i < 4; ++i) rig.Turn(250us);
+      sent_counts.push_back(rig.store.pending_count() - counted);
+      counted = rig.store.pending_count();
+      const size_t round_trip = round_trips[length / 100ms % round_trips.size()];
+      for (; sent_counts.size() > round_trip; sent_counts.pop_front()) {
+        for (size_t i = 0; i < 2 * sent_counts.front(); ++i) rig.store.Step(0);
+        counted -= sent_counts.front();
+      }
+      client.Read(rig.loop.now());
+      rig.store.data.clear();
+    }
+    rig.store.AnswerAll();
   }
 
   Rig rig;
@@ -178,29 +200,26 @@ TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
 
 TEST_F(OverloadTest, AStoreThatHasBecomeSlowerCarriesAsMuchAsBefore) {
   PacedClient& client = Add({kSet, kGet});
-  const auto run_at_distance = [&](Duration length, size_t round_trip_ms) {
-    client.tally = {};
-    std::deque<size_t> sent_counts;
-    for (size_t counted = 0; length > 0ms; length -= 1ms) {
-      client.Send(rig.loop.now(), kCapacity);
-      for (int i = 0; i < 4; ++i) rig.Turn(250us);
-      sent_counts.push_back(rig.store.pending_count() - counted);
-      counted = rig.store.pending_count();
-      for (; sent_counts.size() > round_trip_ms; sent_counts.pop_front()) {
-        for (size_t i = 0; i < 2 * sent_counts.front(); ++i) rig.store.Step(0);
-        counted -= sent_counts.front();
-      }
-      client.Read(rig.loop.now());
-    }
-    rig.store.AnswerAll();
-  };
-  run_at_distance(100ms, 1);
-  run_at_distance(1500ms, 80);
+  RunAtDistance(client, 100ms, kCapacity, {1});
+  RunAtDistance(client, 1500ms, kCapacity, {80});
   EXPECT_GT(client.tally.refused, 0);
-  run_at_distance(1500ms, 25);
-  run_at_distance(500ms, 25);
+  RunAtDistance(client, 1500ms, kCapacity, {25});
+  RunAtDistance(client, 500ms, kCapacity, {25});
   EXPECT_EQ(client.tally.refused, 0);
   EXPECT_LE(client.tally.worst, 40ms);
+}
+
+TEST_F(OverloadTest, TheRateStaysLevelOnAWayWhoseDelayKeepsChanging) {
+  constexpr size_t kWindowCount = 4096;
+  constexpr size_t kMeanMs = 140;
+  constexpr size_t kRate = kWindowCount / kMeanMs;  // In a millisecond.
+  const std::vector<size_t> round_trips = {kMeanMs - 20, kMeanMs, kMeanMs + 20, kMeanMs};
+  PacedClient& client = Add({kSet, kGet});
+  RunAtDistance(client, 100ms, kRate, {20});
+  RunAtDistance(client, 1500ms, 2 * kRate, round_trips);
+  RunAtDistance(client, 5s, 2 * kRate, round_trips);
+  EXPECT_GT(client.tally.refused, 0);
+  EXPECT_GE(client.tally.served, 5000 * kRate * 8 / 10);
 }
 
 TEST_F(OverloadTest, AStuckOwnerHoldsUpNoOtherConnection) {

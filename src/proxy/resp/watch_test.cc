@@ -52,7 +52,9 @@ TEST_F(RefusedWatch, MayBeRepeatedButNotAfterTheKeyWasRead) {
 }
 
 TEST_F(RefusedWatch, AbortsTheNextExecIfItWasInvalid) {
-  for (const std::string& watch : {Encoding({"WATCH", "{g}cash", "rate"}), Encoding({"WATCH"}),
+  std::vector<std::string> many_groups = {"WATCH", "{g}cash"};
+  for (size_t i = 0; i < kGroupCountMax; ++i) many_groups.push_back(std::to_string(i));
+  for (const std::string& watch : {Encoding(many_groups), Encoding({"WATCH"}),
                                    Encoding({"WATCH", std::string(kKeySizeMax + 1, 'k')}),
                                    Encoding({"WATCH", std::string(kValueSizeMax + 1, 'k')}),
                                    Encoding(std::vector<std::string>(140'000, "watch"))}) {

@@ -166,11 +166,13 @@ Rewritten RewriteSnapshotId(std::string_view bytes) {
 }
 
 // The bytes get their checksum here.
+template <bool kIsInBatch>
 Rewritten RewriteFeedCursor(std::string_view bytes) {
   client::FeedCursor cursor;
   std::string whole = std::string(bytes) + Encoded(Fixed64{Hash(bytes)});
   const std::string digits = absl::WebSafeBase64Escape(whole);
-  if (!cursor.Parse("f2" + digits).ok() && !cursor.Parse("f1" + digits).ok()) return std::nullopt;
+  const auto parses = [&](const char* prefix) { return cursor.Parse(prefix + digits).ok(); };
+  if (kIsInBatch ? !parses("f3") : !parses("f2") && !parses("f1")) return std::nullopt;
   Bounds interval;
   WEIR_CHECK(client::FeedCursor::ParseInterval(cursor.Text(), interval).ok());
   WEIR_CHECK(interval == cursor.interval());
@@ -188,9 +190,9 @@ Rewritten RewriteEtcdValue(std::string_view bytes) {
   return read(control::kClusterKey) ? Rewritten(control::ToValue(*state.record)) : std::nullopt;
 }
 
-constexpr Rewritten (*kRewriters[])(std::string_view) = {RewriteState,      RewriteRemovalMark,
-                                                         RewriteOperations, RewriteSnapshotId,
-                                                         RewriteEtcdValue,  RewriteFeedCursor};
+constexpr Rewritten (*kRewriters[])(std::string_view) = {
+    RewriteState,     RewriteRemovalMark,       RewriteOperations,      RewriteSnapshotId,
+    RewriteEtcdValue, RewriteFeedCursor<false>, RewriteFeedCursor<true>};
 
 void RunEncodings(std::string_view input) {
   for (const Part& part : PartsOf(input)) {

@@ -165,6 +165,19 @@ Inputs LogSeeds() {
     coder.Put(writes, write);
     Encode(writes, log::Mutation{"t/e", write.outcomes, write.outcomes.size() * 5000});
   }
+  Buffer entries;
+  log::EntryCoder entry_coder(log::Kind::kEntries);
+  const std::string intent =
+      Encoded(log::Intent{8, "h", 5, 42, 1, {{"t/e", log::Lock::Mode::kAdd, -3, 0}}});
+  const std::string delivery = Encoded(Encoded(log::Delivery{9, "t/e", "steps"}));
+  entry_coder.Put(entries, {.kind = log::Entry::Kind::kOpen, .bodies = intent});
+  entry_coder.Put(entries,
+                  {.kind = log::Entry::Kind::kDecide, .write = {5, 43}, .bodies = delivery});
+  const std::string opening(entries.view());
+  entry_coder.Put(entries, {.kind = log::Entry::Kind::kForget, .id = 9});
+  entry_coder.Put(entries,
+                  {.kind = log::Entry::Kind::kClose, .write = {.mutation_count = 1}, .id = 8});
+  Encode(entries, log::Mutation{"t/e", "4"});
   const log::RetryTable::Image retries{4, {{6, 5, {{7, "x"}}}}};
   const auto seed = [](log::Kind kind, std::string_view body) {
     return InputOf({static_cast<uint8_t>(kind), body});
@@ -182,6 +195,9 @@ Inputs LogSeeds() {
           seed(kSeal, ""),
           seed(kLevel, Encoded(log::Level{1})),
           seed(kWrites, writes.view()) + seed(kTime, Encoded(log::Time{5000})),
+          seed(kLevel, Encoded(log::Level{3})) + seed(kEntries, entries.view()),
+          seed(kLevel, Encoded(log::Level{3})) + seed(kEntries, opening) +
+              seed(kSplit, Encoded(log::Split{"t/c", 12})),
           seed(kClear, Encoded(log::Clear{{5, 41}, {"t/b", "t/e"}})),
           seed(kIdentity, Encoded(log::Identity{"memory-0", 5, 6})),
           seed(kJoin, Encoded(log::Join{"x", 1, Encoded(retries),
@@ -194,7 +210,8 @@ std::vector<Target> DiskTargets() {
   return {{"log", 1000, LogSeeds, RunLog},
           {"damage", 1000, DamageSeeds, RunDamage},
           {"journal", 1000, [] { return SeedsOf(JournalSpans()); }, RunMended<JournalSpans>},
-          {"sorted_files", 2000, [] { return SeedsOf(SortedSpans()); }, RunMended<SortedSpans>}};
+          {"sorted_files", 2000, [] { return SeedsOf(SortedSpans()); }, RunMended<SortedSpans>},
+          PackedFileTarget()};
 }
 
 }  // namespace weir::fuzz

@@ -53,7 +53,41 @@ Files GoldenWithDeadlines() {
   );
 }
 
-// To make the sample of a new version.
+// Of release 0.5: a sorted file with a packed chunk, and a checkpoint.
+Files GoldenPacked() {
+  return FilesOf(
+#include "testing/fuzz/golden_packed.inc"
+  );
+}
+
+store::Rows PackedRows() {
+  store::Rows rows;
+  for (int i = 0; i < 30; ++i) rows.emplace_back(store::NumberedKey(i), fmt::format("{:.<400}", i));
+  return rows;
+}
+
+void Print(const Files& files) {
+  for (const auto& [name, contents] : files) {
+    for (const Span& span : SpansOf({{name, contents}})) {
+      fmt::print("{} {} {} {}\n", name, contents.size(), span.offset,
+                 absl::BytesToHexString(span.bytes));
+    }
+    if (contents.find_first_not_of('\0') == std::string::npos) {
+      fmt::print("{} {} 0 00\n", name, contents.size());
+    }
+  }
+}
+
+// Both make the sample of a new version.
+TEST(Formats, DISABLED_PrintGoldenPacked) {
+  store::Rig rig({.may_pack = [] { return true; }});
+  const auto tree = rig.engine->NewTree({}, 1);
+  for (const auto& [key, value] : PackedRows()) rig.log.Write(*tree, key, value);
+  store::Flush(*tree);
+  ASSERT_TRUE(rig.engine->Save(kSampleRange, {tree->Files()}).ok());
+  Print(FilesOn(*rig.disk));
+}
+
 TEST(Formats, DISABLED_PrintGolden) {
   using enum log::Kind;
   StoredNode node({});
@@ -97,15 +131,7 @@ TEST(Formats, DISABLED_PrintGolden) {
   });
   ASSERT_TRUE(writer.Start(1).ok() && writer.Add(backup::Pack(0, rows.view())).ok() &&
               writer.End().ok());
-  for (const auto& [name, contents] : files) {
-    for (const Span& span : SpansOf({{name, contents}})) {
-      fmt::print("{} {} {} {}\n", name, contents.size(), span.offset,
-                 absl::BytesToHexString(span.bytes));
-    }
-    if (contents.find_first_not_of('\0') == std::string::npos) {
-      fmt::print("{} {} 0 00\n", name, contents.size());
-    }
-  }
+  Print(files);
 }
 
 TEST(Formats, ReadsTheGoldenFolder) {
@@ -164,6 +190,16 @@ TEST(Formats, ReadsTheGoldenFolderWithDeadlinesAndClears) {
   EXPECT_EQ(node.Read(kSampleRange).value(), (Rows{{"a", "a"}, {"n", "n"}, {"o", "o"}}));
   node.Log(kSampleRange, log::Kind::kTime, Encoded(log::Time{5000}));
   EXPECT_EQ(node.Read(kSampleRange).value(), (Rows{{"a", "a"}, {"o", "o"}}));
+}
+
+TEST(Formats, ReadsTheGoldenPackedFile) {
+  auto disk = std::make_unique<io::MemoryDisk>();
+  Fill(*disk, GoldenPacked());
+  store::Rig rig;
+  rig.Reopen(std::move(disk));
+  const auto tree = rig.engine->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
+  EXPECT_TRUE(tree->Files()->runs.at(0)->files()[0]->chunks()[0].packed());
+  EXPECT_EQ(store::ScanAll(*tree).value(), PackedRows());
 }
 
 TEST(Formats, ReadsTheGoldenDumpWithDeadlines) {

@@ -20,6 +20,7 @@
 #include "protocol/wire/clock_calls.h"
 #include "protocol/wire/digest_calls.h"
 #include "protocol/wire/feed_calls.h"
+#include "protocol/wire/intent_calls.h"
 #include "protocol/wire/inventory_calls.h"
 #include "protocol/wire/lease_messages.h"
 #include "protocol/wire/load_calls.h"
@@ -28,6 +29,7 @@
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/purge_calls.h"
 #include "protocol/wire/replica_calls.h"
+#include "protocol/wire/secondary_calls.h"
 #include "protocol/wire/snapshot_number.h"
 #include "protocol/wire/standby_calls.h"
 #include "protocol/wire/summons_calls.h"
@@ -54,8 +56,9 @@ Lines Messages() {
   schema.AddMessages<Write, Extend, Vouch, Get, Scan, Hold, Release, HoldLane, ReleaseLane, Pin,
                      Unpin, Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict,
                      Confirm, HotKeys, Report>();
-  schema.AddMessages<WriteBatch, GetBatch, LookupBatch>();
+  schema.AddMessages<WriteBatch, GetBatch, LookupBatch, IntentBatch>();
   schema.AddMessages<PreparePurge, Purge>();
+  schema.AddMessages<EnterPhase, LoadRows>();
   schema.AddMessages<AwaitLoad, SampleLoad>();
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, AcceptClock,
                      CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,
@@ -63,6 +66,9 @@ Lines Messages() {
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
   schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks, Testify>();
   schema.AddMessages<TakeNotes, FenceWitness, FreeNotes>();
+  schema.Add(IntentCall::Kind{});
+  schema.Add(Vote{});
+  schema.Add(Vote::Key{});
   schema.Add(rpc::Code{});
   schema.Add(io::Service{});
   schema.Add(io::Bundle::Kind{});
@@ -135,13 +141,14 @@ std::string ReplyFrames() {
   return wiretap.Heard();
 }
 
-std::string Verbs() {
+std::string Verbs(Duration age = 0ns) {
   struct Deaf final : pool::QueuePair::Listener {
     void OnCompletion(const pool::Completion& /*completion*/) override {}
     void OnBroken() override {}
   } listener;
   Wiretap wiretap;
   const auto verbs = pool::ConnectQueuePair(wiretap.loop, {"tap"}, listener);
+  verbs->Backdate(age);
   verbs->Read(1, 2, 3, {});
   verbs->Write(4, 5, "bytes", {});
   verbs->CompareAndSwap(6, 7, 8, 9, {});
@@ -157,6 +164,7 @@ Lines Samples() {
   samples["calls"].Append(CallFrames());
   samples["replies"].Append(ReplyFrames());
   samples["verbs"].Append(Verbs());
+  samples["backdated verbs"].Append(Verbs(300ms));
   wire::EncodeOperation(samples["plain step"], {Operation::Kind::kPut, "key", "value"});
   wire::EncodeOperation(
       samples["full step"],
@@ -176,6 +184,10 @@ Lines Samples() {
   wire::ItemWriter<wire::LookupBatch::Item> lookups;
   lookups.Add({"key", 300, true, true});
   samples["batch of lookups"].Append(lookups.bytes());
+  for (uint8_t kind = 0; kind < 3; ++kind) {
+    Encode(samples["intent calls"],
+           wire::IntentCall{wire::IntentCall::Kind{kind}, 1, "steps", "key", 300, 2, 3, 4, 5, 6});
+  }
   Encode(samples["answers"], wire::Answer{100}, wire::Answer{1, rpc::Code::kBusy, "why"});
   samples["refusal"].Append(wire::kRefusedOutcomes);
   wire::EncodeRow(samples["rows"], {"a", "1"});

@@ -21,11 +21,11 @@ void MendJournal(std::string& file, uint64_t number) {
     if (header.stamp != journal::FrameStamp(number, at)) continue;
     const size_t size = journal::FrameSize(header.entries_size);
     if (size > file.size() - at) continue;
-    std::string frame =
+    const std::string contents =
         journal::GatherFrame(std::string_view(file).substr(at), header.entries_size);
-    frame.resize(size);
-    journal::FinishFrame(frame.data());
-    file.replace(at, size, frame);
+    journal::FrameBuilder frame(&file[at], header);
+    frame.AddEncoded(std::string_view(contents).substr(sizeof header));
+    frame.Finish();
   }
 }
 

@@ -29,6 +29,7 @@ std::vector<Target> ClusterTargets();
 std::vector<Target> PoolTargets();
 std::vector<Target> DiskTargets();
 std::vector<Target> DumpTargets();
+Target PackedFileTarget();
 
 // Most inputs are a list of these. Each stands in for one of the numbered parts of something that
 // is too large, or too intricate, to come about by mutation.

@@ -30,6 +30,17 @@ void DrawLoad(Chance& chance, Settings& settings) {
   settings.close_odds = OddsOrNever(chance, 4, 100);
 }
 
+void DrawTransfers(Chance& chance, Settings& settings) {
+  if (settings.level < kKnownLevel || chance.OneIn(2)) return;
+  settings.linked_group_count = chance.Between(2, 4);
+  // A transaction across groups has at most 1 MiB.
+  settings.value_size_max = std::min(settings.value_size_max, 32 * kKiB);
+  settings.wallet_count = chance.Between(1, 3);
+  if (chance.OneIn(2)) settings.requests[static_cast<size_t>(Request::kTransfer)] += 16;
+  for (const Phase phase : {Phase::kPreparing, Phase::kDeciding, Phase::kClosing})
+    settings.ambush_odds[static_cast<size_t>(phase)] *= 8;
+}
+
 void DrawNodes(Chance& chance, Settings& settings) {
   settings.compute_count = chance.Between(2, 3);
   settings.compute_lanes = chance.Between(1, 3);
@@ -164,6 +175,7 @@ Settings Settings::Draw(Chance& chance, Faults faults) {
   // Few runs have so many clients that a range would forget any.
   if (settings.call_count % 5 != 0) settings.owner.old_retries_size_max = 0;
   if (settings.call_count % 7 != 0) settings.level = kKnownLevel;
+  DrawTransfers(chance, settings);
   const bool drawn = chance.OneIn(4);
   if (faults == Faults::kBySeed ? drawn : faults == Faults::kBeyond) GoBeyond(chance, settings);
   return settings;
@@ -177,12 +189,14 @@ std::string Settings::Describe() const {
   const auto us = [](Duration time) { return duration_cast<std::chrono::microseconds>(time); };
   return fmt::format(
       "{}ack {}, {} compute nodes of {} lanes, {} memory nodes of {} lanes, memtables of {} B, "
-      "journals of {} B, windows of {} B, {} B for logs; {} clients, {} groups, values up to {} B; "
+      "journals of {} B, windows of {} B, {} B for logs; {} clients, {} groups in sets of {}, "
+      "values up to {} B; "
       "latency {}, disk delay {}, {} episodes in {}",
       beyond_promises ? "beyond the promises, " : "", owner.ack_disk ? "disk" : "memory",
       compute_count, compute_lanes, memory_count, memory_lanes, replica.memtable_size,
       replica.journal_size, owner.window_bytes_max, arena.log_budget, client_count, group_count,
-      value_size_max, us(physics.latency), us(physics.disk_delay), episode_count, us(storm_length));
+      linked_group_count, value_size_max, us(physics.latency), us(physics.disk_delay),
+      episode_count, us(storm_length));
 }
 
 }  // namespace weir::sim

@@ -55,6 +55,9 @@ enum class Phase : uint8_t {
   kJoining,      // A lane has won the range below, and has logged the join.
   kJoined,       // That record has committed.
   kBuried,       // A replica of the upper range has given up its copy.
+  kPreparing,    // An owner has logged an intent. These last three are far more frequent.
+  kDeciding,     // One has logged a decision.
+  kClosing,      // One has logged the close of an intent.
   kCount,
 };
 
@@ -84,6 +87,7 @@ enum class Request : uint8_t {
   kErase,
   kGet,
   kTransact,
+  kTransfer,
   kMultiGet,
   kScan,
   kChain,
@@ -136,6 +140,8 @@ struct Settings {
   size_t calls_in_flight_max = 0;  // For each client.
   size_t call_count = 0;           // Roughly, while faults last.
   size_t group_count = 0;
+  size_t linked_group_count = 1;  // A transaction may have so many of the shared groups.
+  size_t wallet_count = 0;        // In each of them.
   size_t value_size_max = 0;
   Weights<Request> requests{};
   size_t snapshot_count = 0;  // Of lasting ones, roughly, while faults last.

@@ -82,8 +82,7 @@ class Simulation {
     for (const auto& node : cluster_.computes) planner_.StartCompute(*node);
     if (!settings_.faults_while_founding) AwaitFounding();
     if (settings_.has_feed_reader) {
-      feed_reader_.emplace(network_, settings_, recorder_.history(),
-                           [this] { return FeedMayExpire(); });
+      feed_reader_.emplace(network_, settings_, recorder_, [this] { return FeedMayExpire(); });
     }
     Storm();
     Heal();
@@ -169,6 +168,15 @@ class Simulation {
     });
   }
 
+  // Without any request that would wait for them.
+  void AwaitEndOfTransactions() {
+    Await([this] {
+      const auto busy = std::ranges::find_if(cluster_.computes, &ComputeNode::HasTransactions);
+      return busy == cluster_.computes.end() ? ""
+                                             : (*busy)->name() + " keeps an intent or a delivery";
+    });
+  }
+
   void AwaitHealth() {
     Await([this, since = world_.now()] {
       if (world_.now() > since + kExileWaitMax && planner_.OnlyExileCanRepair()) {
@@ -219,6 +227,7 @@ class Simulation {
     AwaitHealth();
     AwaitAnswers();
     AwaitRoom();
+    if (world_.chance().OneIn(2)) AwaitEndOfTransactions();
     recorder_.EndLoss();
   }
 
@@ -427,6 +436,10 @@ class Simulation {
   }
 
   void Serve() {
+    // Compute nodes may have lost their leases long after the last fault, while a memory node was
+    // starting. Their clients must rule out a pause in that time too.
+    world_.Disturb(0s);
+    AwaitAnswers();
     world_.Note("the cluster has healed");
     recorder_.DemandSuccess(nemesis_.has_exile(), [this] {
       // These calls alone may outrun the flushes and merges of tiny memtables.
@@ -442,6 +455,7 @@ class Simulation {
       if (!refused_) break;
       if (round == kRoundCountMax) world_.Fail("stuck: writes are still paced");
     }
+    AwaitEndOfTransactions();
     clients_.back()->ReadBack();
     AwaitAnswers();
     AwaitHealth();

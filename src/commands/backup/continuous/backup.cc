@@ -5,6 +5,7 @@
 #include "commands/backup/continuous/catalog.h"
 #include "commands/backup/continuous/recorder.h"
 #include "commands/backup/continuous/retention.h"
+#include "commands/backup/secondary/promotion_notice.h"
 #include "common/base/gauge.h"
 #include "common/base/hash.h"
 #include "node/loops.h"
@@ -120,6 +121,7 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
     if (thread == 0) return points.KeepTaking();
     if (thread == 1)
       return KeepDropping(folder, options.keys, options.keep, recorder.ages(), workers);
+    if (thread == 2) return HeedPromotions(folder, *target, workers);
     WEIR_TRY(recorder.Run(is_stopping));
     WEIR_TRY(recorder.ages().Save());
     return absl::CancelledError("stopped");
@@ -127,7 +129,7 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   Gauge::Part own_lag(lag);
   Instant stop_deadline = Now() + kStopTimeMax;
   io::FileDescriptor announcement;
-  absl::Status status = workers.Run(3, work, [&] {
+  absl::Status status = workers.Run(4, work, [&] {
     // The recorder may be busy for a long time yet.
     announcement = is_stopping() && !recorder.has_taken_last() ? folder.AnnounceLastPoint()
                                                                : io::FileDescriptor();

@@ -199,8 +199,10 @@ void Catalog::Share::FindPoints() {
 void Catalog::Exclude(const std::string& path, const absl::Status& flaw) {
   const std::filesystem::path file = path;
   const std::filesystem::path generation = file.parent_path();
-  Share& share =
-      *std::ranges::find(shares_, generation.parent_path().filename().string(), &Share::name);
+  const auto found =
+      std::ranges::find(shares_, generation.parent_path().filename().string(), &Share::name);
+  if (found == shares_.end()) return;
+  Share& share = *found;
   if (const std::optional<names::Span> span = names::ParseChanges(file.filename().string())) {
     share.changes.erase(span->from);
   } else {

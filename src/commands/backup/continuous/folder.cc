@@ -276,6 +276,14 @@ absl::StatusOr<io::FileDescriptor> Folder::Lock(const std::string& share) const 
 
 bool Folder::IsLocked(const std::string& share) const { return HasLock(path_ / share / "lock"); }
 
+absl::StatusOr<bool> Folder::AnyShareRuns(const std::string& but) const {
+  const auto entries = List("");
+  WEIR_TRY(entries.status());
+  return std::ranges::any_of(*entries, [&](const std::string& name) {
+    return names::IsShare(name) && name != but && IsLocked(name);
+  });
+}
+
 io::FileDescriptor Folder::HoldForRestore() const {
   return ReadLock(path_ / names::kCluster, O_RDONLY);
 }

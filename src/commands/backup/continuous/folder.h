@@ -66,6 +66,7 @@ namespace names {
 
 inline constexpr const char* kCluster = "cluster";
 inline constexpr const char* kPoints = "points";
+inline constexpr const char* kPromoted = "promoted";
 inline constexpr const char* kBase = "base";  // In a generation.
 
 struct Span {
@@ -161,6 +162,7 @@ class Folder {
   // The lock lasts as long as the descriptor.
   absl::StatusOr<io::FileDescriptor> Lock(const std::string& share) const;
   bool IsLocked(const std::string& share) const;
+  absl::StatusOr<bool> AnyShareRuns(const std::string& but = "") const;
   // Nothing is dropped while the descriptor lasts. It is empty where no backup can be running.
   io::FileDescriptor HoldForRestore() const;
   bool IsHeldForRestore() const;

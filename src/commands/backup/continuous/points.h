@@ -21,7 +21,7 @@ struct Point {
 // point's file is named after the point before, and only one writer can create it. Thread-safe.
 class Points {
  public:
-  static constexpr Duration kPeriod = 3s;
+  static constexpr Duration kPeriod = 2s;
 
   // `share` is this process's.
   Points(const Folder& folder, const std::string& share, const Target& target,

@@ -77,7 +77,7 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
     }
     if (is_whole && !is_stopping()) WEIR_TRY(RenewBaseIfDue(base));
     // Asked first, as one may save the point and end at any moment.
-    const absl::StatusOr<bool> goes_on = has_saved_last() ? OtherSharesRun() : true;
+    const absl::StatusOr<bool> goes_on = has_saved_last() ? folder_.AnyShareRuns(share_) : true;
     WEIR_TRY(goes_on.status());
     if (reach_.point != whole_until_) NoteReach();
     if (!*goes_on) return absl::OkStatus();
@@ -219,14 +219,6 @@ std::string Recorder::BlameLaggard() const {
       "the backup of {} is behind, or has lost files. See that it runs, or remove its folder if it "
       "is not wanted",
       reach_.laggard);
-}
-
-absl::StatusOr<bool> Recorder::OtherSharesRun() const {
-  const auto entries = folder_.List("");
-  WEIR_TRY(entries.status());
-  return std::ranges::any_of(*entries, [this](const std::string& name) {
-    return names::IsShare(name) && name != share_ && folder_.IsLocked(name);
-  });
 }
 
 absl::Status Recorder::SaveProgress(const Point& point) {

@@ -42,7 +42,6 @@ class Recorder {
   absl::Status NoteWhole();
   absl::StatusOr<bool> HasLostFiles();
   void NoteReach();
-  absl::StatusOr<bool> OtherSharesRun() const;
   absl::Status AdvanceTo(const Point& point);
   absl::StatusOr<bool> SaveChanges(const Point& point);
   absl::Status RenewBaseIfDue(const BaseRecord& base);

@@ -31,6 +31,22 @@ TEST(EventLoop, RunsPostedTasksInOrderAndTimersNoEarlierThanDue) {
   EXPECT_THAT(order, testing::EndsWith("timer "));
 }
 
+TEST(EventLoop, ATaskThatRunsLastFollowsTheOthersAndMayLeadToMore) {
+  const auto loop = EventLoop::Create();
+  std::string order;
+  Deferred last(
+      *loop,
+      [&] {
+        order += "last ";
+        loop->Defer([&] { order += "more"; });
+      },
+      Deferred::Runs::kLast);
+  last.Schedule();
+  loop->Defer([&] { loop->Defer([&] { order += "nested "; }); });
+  loop->Turn(Duration::max());
+  EXPECT_EQ(order, "nested last more");
+}
+
 TEST(EventLoop, DoesNotSleepAfterFinishingWorkStartedOutsideATurn) {
   const auto loop = EventLoop::Create();
   bool done = false;

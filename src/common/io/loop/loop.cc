@@ -11,6 +11,12 @@ void Loop::FinishTurn() {
     timer->task_();
   }
   RunDeferred();
+  for (size_t next = 0; next < last_.size();) {
+    Task task = std::move(last_[next++]);
+    task();
+    if (next == last_.size()) RunDeferred();
+  }
+  last_.clear();
 }
 
 void Loop::RunDeferred() {
@@ -23,7 +29,7 @@ void Loop::RunDeferred() {
 }
 
 Instant Loop::next_deadline() const {
-  if (!deferred_.empty()) return now_;
+  if (!deferred_.empty() || !last_.empty()) return now_;
   return timers_.empty() ? Instant::max() : timers_.begin()->first;
 }
 

@@ -75,6 +75,7 @@ class Loop {
   void BeginTurn(Instant now) { previous_turn_ = std::exchange(now_, now); }
   // Runs due timers, then deferred tasks, those deferred meanwhile included.
   void FinishTurn();
+  // But for those that run last, so it may also be used amid a turn.
   void RunDeferred();
   // After each turn.
   void NoteBacklog(bool in_sockets) {
@@ -107,13 +108,19 @@ class Loop {
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;
+  std::vector<Task> last_;
 };
 
 // A task that is often deferred to the end of a turn. Unlike one that a Lifetime guards, it costs
 // no allocation.
 class Deferred {
  public:
-  Deferred(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
+  // A turn may run its deferred tasks early, to send the replies that its answers have led to. A
+  // task that closes a batch of calls runs last instead, so that the turn makes only one batch.
+  enum class Runs : bool { kInOrder, kLast };
+
+  Deferred(Loop& loop, Task task, Runs runs = Runs::kInOrder)
+      : tasks_(runs == Runs::kLast ? loop.last_ : loop.deferred_), task_(std::move(task)) {}
   Deferred(const Deferred&) = delete;
   Deferred& operator=(const Deferred&) = delete;
   ~Deferred() { Cancel(); }
@@ -121,18 +128,18 @@ class Deferred {
   // Does nothing if the task is waiting already. The task may destroy this, as its last act.
   void Schedule() {
     if (place_) return;
-    place_ = loop_.deferred_.size();
-    loop_.Defer([this] {
+    place_ = tasks_.size();
+    tasks_.emplace_back([this] {
       place_.reset();
       task_();
     });
   }
   void Cancel() {
-    if (place_) loop_.deferred_[*std::exchange(place_, std::nullopt)] = [] {};
+    if (place_) tasks_[*std::exchange(place_, std::nullopt)] = [] {};
   }
 
  private:
-  Loop& loop_;
+  std::vector<Task>& tasks_;
   Task task_;
   std::optional<size_t> place_;
 };

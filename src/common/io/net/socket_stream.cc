@@ -9,6 +9,7 @@
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
+#include "common/base/copy.h"
 #include "common/base/counter.h"
 #include "common/base/histogram.h"
 
@@ -237,6 +238,21 @@ Stream::Inflow SocketStream::Acknowledge() {
           .packet_size_max = info.tcpi_snd_mss};
 }
 
+// Under TLS the socket holds more bytes than it was given, so less seems to have arrived.
+Outflow::State SocketStream::AskKernel() const {
+  int held = 0;
+  if (ioctl(socket().get(), TIOCOUTQ, &held) != 0) return {};
+  const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
+  const Instant now = Now();
+  const bool is_backed_up = info.tcpi_notsent_bytes > 0;
+  return {.arrived_size = sent_size_ - std::min<uint64_t>(sent_size_, held),
+          .acknowledged_by = std::min(now, now - info.tcpi_last_ack_recv * 1ms + kJiffy),
+          .least_round_trip = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us,
+          .is_backed_up = is_backed_up,
+          .peer_is_full =
+              is_backed_up && info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss};
+}
+
 void SocketStream::OnEvents(uint32_t events) {
   if (!socket()) return;
   const bool broken = (events & (EPOLLERR | EPOLLHUP)) != 0;
@@ -295,7 +311,7 @@ void SocketStream::Read() {
     NoteUse(remainder_.size());
     return OfferRemainder();
   }
-  std::copy_n(remainder_.data(), held, shared.data());
+  CopyBytes(remainder_.view(), shared.data());
   remainder_.Clear();
   Offer({shared.data(), held + count});
 }
@@ -410,6 +426,7 @@ int SocketStream::Send(size_t size_max) {
   const ssize_t count = sendmsg(socket().get(), &message, MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN ? 0 : errno;
   output_.Consume(count);
+  sent_size_ += count;
   CountSent(count, !output_.empty(), began);
   return 0;
 }
@@ -426,6 +443,7 @@ int SocketStream::SendEncrypted(size_t size_max) {
     const bool all_went = records.empty();
     if (all_went) {
       size += encrypted_size_;
+      sent_size_ += encrypted_size_;
       output_.Consume(std::exchange(encrypted_size_, 0));
       unsent_records_ = Buffer();
     } else if (fresh) {

@@ -3,12 +3,13 @@
 #include "common/base/byte_queue.h"
 #include "common/io/net/arrival_clock.h"
 #include "common/io/net/connector.h"
+#include "common/io/net/outflow.h"
 
 namespace weir::io {
 
 // A TCP connection on an EpollLoop. It sends once in a period of the loop, unless it has enough to
 // fill packets.
-class SocketStream final : public Stream, Watcher {
+class SocketStream final : public Stream, public Outflow, Watcher {
  public:
   // Holding this much back would save no packets.
   static constexpr size_t kFullSendSize = 64 * kKiB;
@@ -57,6 +58,8 @@ class SocketStream final : public Stream, Watcher {
   std::string peer_address() const override;
   Instant opened_after() const override;
   Inflow Acknowledge() override;
+  uint64_t output_size() const override { return sent_size_ + output_.size(); }
+  State AskKernel() const override;
 
   void set_source(Source& source) { source_ = &source; }
   void AskToFill() { MarkDirty(); }
@@ -117,7 +120,8 @@ class SocketStream final : public Stream, Watcher {
   // taken all their records, of which these are the rest.
   Buffer unsent_records_;
   size_t encrypted_size_ = 0;
-  Buffer remainder_;  // Input that the receiver has not used.
+  uint64_t sent_size_ = 0;  // Of the output that the socket has taken.
+  Buffer remainder_;        // Input that the receiver has not used.
   ArrivalClock arrivals_{ReadClocks()};
   Instant held_since_;
   bool yielded_ = false;      // The remainder is offered again before more is read.

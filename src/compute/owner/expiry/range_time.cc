@@ -149,10 +149,13 @@ void RangeTime::StopAt(const wire::TimeStop& stop, Replicator::Waiter waiter) {
 }
 
 void RangeTime::Approach(const wire::TimeStop& stop, Replicator::Waiter waiter) {
-  WithClocks(std::move(waiter), [this, stop](TimeSpan now, Replicator::Waiter then) {
+  const Instant asked = lane_.loop.now();
+  WithClocks(std::move(waiter), [this, stop, asked](TimeSpan now, Replicator::Waiter then) {
     TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
     if (entry == nullptr) return then(false);
-    if (stop.reached > now.earliest + kSkewMax) {
+    // Clocks that stand still are as far off as those that are behind.
+    const bool is_vain = now.earliest < stop.time && asked + kStopPatience >= entry->end;
+    if (is_vain || stop.reached > now.earliest + kSkewMax) {
       entry->excused = true;
       return CommitPastStops(log_.state().deadline_max, now, std::move(then));
     }
@@ -170,6 +173,7 @@ wire::ExpiryTimes RangeTime::TimesAtCommit(const wire::TimeStop& stop) {
   const TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
   const bool excused = entry != nullptr && entry->excused;
   stops_.Remove(stop);
+  if (log_.state().secondary.follows()) return {};  // All ranges show one point.
   const wire::ExpiryTimes times =
       TimesGiven(std::max(stop.time == 0 ? due_ : 0, log_.state().time));
   if (!excused) return times;

@@ -7,6 +7,13 @@ namespace {
 constexpr UnixMs kWidthUsual = 2;
 constexpr Duration kDelayPeriod = 3ms;
 
+// A secondary's keys expire as they had by the point that it shows.
+std::optional<TimeSpan> UpToPoint(std::optional<TimeSpan> span, const log::Secondary& secondary) {
+  if (!span || !secondary.follows()) return span;
+  const UnixMs point = secondary.phase.point;
+  return TimeSpan{std::min(span->earliest, point), std::min(span->latest, point)};
+}
+
 }  // namespace
 
 template <class Visit>
@@ -25,7 +32,7 @@ void ReplicaClocks::AskSince(Moment moment) {
 
 std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
   const std::tuple when(moment, lane_.loop.now(), lane_.clocks.answer_count());
-  if (last_vote_.when != when) last_vote_ = {when, Vote(moment)};
+  if (last_vote_.when != when) last_vote_ = {when, UpToPoint(Vote(moment), log_.state().secondary)};
   return last_vote_.span;
 }
 
@@ -52,7 +59,7 @@ std::optional<TimeSpan> ReplicaClocks::Guess() const {
   ForEachClock([&](NodeClock& clock, size_t votes) {
     if (const std::optional<ClockReading> reading = clock.Guess()) vote.Add(*reading, votes);
   });
-  return vote.Result();
+  return UpToPoint(vote.Result(), log_.state().secondary);
 }
 
 void ReplicaClocks::Await(Moment moment, Waiter waiter) {

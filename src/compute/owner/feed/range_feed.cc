@@ -18,6 +18,10 @@ constexpr std::string_view kNotKept =
 constexpr std::string_view kOtherHistory =
     "that cursor is not of this cluster's history, as when a copy of the cluster was put back: "
     "open a new feed at a snapshot";
+// Not as kInvalid, on which an old backup would begin one base after another.
+constexpr std::string_view kNeedsBatches =
+    "the feed has come to a transaction across groups, of which this reader could show half: "
+    "upgrade the program or its proxy to Weir 0.5 or later, and read on from the same cursor";
 
 Counter read_bytes("weir_feed_read_bytes_total", "Bytes of changes given to readers of the feed");
 Counter expiries("weir_feed_expired_reads_total",
@@ -170,6 +174,8 @@ void RangeFeed::ServeAtEnd(rpc::ReplyTo to, const wire::ReadFeed& request) {
 
 void RangeFeed::ServeChanges(rpc::ReplyTo to, const wire::ReadFeed& request, bool is_confirmed) {
   auto answer = [this, to, request = request, is_confirmed](wire::ReadFeed::Reply reply) mutable {
+    if (reply.at_link.value && !request.passes_links.value.has_value())
+      return lane_.server.Fail(to, Code::kDenied, kNeedsBatches);
     wire::FeedPlace& next = reply.next;
     if (next.position == wire::FeedPlace::kSealed) {
       request.from = next;

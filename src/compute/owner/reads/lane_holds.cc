@@ -24,10 +24,16 @@ void LaneHolds::Serve(rpc::ReplyTo to, const wire::HoldLane& request, const Serv
   wire::HoldLane::Reply reply{.route = of_key.route()};
   if (!request.freeze) {
     for (const ServedRange* range : ranges) {
-      if (range != &of_key) reply.others.push_back(range->route());
+      if (range != &of_key && !request.drains()) reply.others.push_back(range->route());
     }
-    return lane_.server.Reply(to, reply);
+    return ReplyOnceUnlocked(to, request, std::move(reply), ranges);
   }
+  bool is_locked = false;
+  for (ServedRange* range : ranges) {
+    range->lock_waits().EndDrain(request.drain.value.id);
+    is_locked = is_locked || range->locks().Hides(request.interval);
+  }
+  if (is_locked) return lane_.server.Fail(to, rpc::Code::kRetry, wire::Hold::kLocked);
   for (; !holds_.empty() && holds_.front().expiry < lane_.loop.now(); holds_.pop_front()) {
     size_ -= holds_.front().size;
   }
@@ -38,6 +44,7 @@ void LaneHolds::Serve(rpc::ReplyTo to, const wire::HoldLane& request, const Serv
   Hold hold{
       .id = lane_.loop.Random(), .expiry = lane_.loop.now() + wire::Hold::kLengthMax, .size = size};
   for (ServedRange* range : ranges) {
+    if (ShownPosition(range->log()) == kHidden) continue;
     wire::HeldPart part;
     const uint64_t own = range->Freeze(request.stop, part);
     hold.ranges.push_back({range->log().range().id, own, std::move(part)});
@@ -45,6 +52,32 @@ void LaneHolds::Serve(rpc::ReplyTo to, const wire::HoldLane& request, const Serv
   reply.hold = hold.id;
   holds_.push_back(std::move(hold));
   lane_.server.Reply(to, reply);
+}
+
+void LaneHolds::ReplyOnceUnlocked(rpc::ReplyTo to, const wire::HoldLane& request,
+                                  wire::HoldLane::Reply reply,
+                                  std::span<ServedRange* const> ranges) {
+  struct Answer {
+    wire::HoldLane::Reply reply;
+    size_t awaited_count = 1;  // The loop below is one.
+    bool has_failed = false;
+  };
+  const auto answer = std::make_shared<Answer>(Answer{std::move(reply)});
+  const auto count_down = [&server = lane_.server, to, answer](rpc::Code code) {
+    if (answer->has_failed) return;
+    answer->has_failed = code != rpc::Code::kOk;
+    if (answer->has_failed)
+      return server.Fail(to, code, code == rpc::Code::kBusy ? wire::Hold::kLocked : "");
+    if (--answer->awaited_count == 0) server.Reply(to, answer->reply);
+  };
+  for (ServedRange* range : ranges) {
+    const bool is_locked = range->locks().Hides(request.interval);
+    if (!is_locked && !request.drains()) continue;
+    answer->reply.met_locks.value |= is_locked;
+    ++answer->awaited_count;
+    range->lock_waits().Await({request.interval}, request.drain.value, count_down);
+  }
+  count_down(rpc::Code::kOk);
 }
 
 void LaneHolds::Serve(rpc::ReplyTo to, const wire::ReleaseLane& request) {

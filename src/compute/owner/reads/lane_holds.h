@@ -33,6 +33,9 @@ class LaneHolds {
     size_t size = 0;
   };
 
+  void ReplyOnceUnlocked(rpc::ReplyTo to, const wire::HoldLane& request,
+                         wire::HoldLane::Reply reply, std::span<ServedRange* const> ranges);
+
   Lane& lane_;
   Find find_;
   std::list<Hold> holds_;  // Oldest first.

@@ -16,7 +16,9 @@ Counter expired("weir_owner_pins_expired_total", "Pins that nobody closed in tim
 Pins::Pins(io::Loop& loop, Replicator& log)
     : loop_(loop), log_(log), timer_(loop, [this] { Expire(); }) {
   log.floor().ended_pins().Begin(log.epoch());
-  for (const log::Pin& pin : log.state().pins) Watch(pin);
+  for (const log::Pin& pin : log.state().pins) {
+    if (pin.snapshot != log::kShownPin) Watch(pin);
+  }
 }
 
 bool Pins::IsBacklogged() {
@@ -43,12 +45,13 @@ uint64_t Pins::Blocking() const {
 
 bool Pins::Renew(uint64_t snapshot) {
   const log::Pin* pin = log_.state().FindPin(snapshot);
-  if (pin == nullptr) return false;
+  if (pin == nullptr || snapshot == log::kShownPin) return false;
   Log(*pin);
   return true;
 }
 
 bool Pins::Remove(uint64_t snapshot) {
+  if (snapshot == log::kShownPin) return false;
   ends_.erase(snapshot);
   EndedPins& ended = log_.floor().ended_pins();
   ended.Add(snapshot, log_.commit());

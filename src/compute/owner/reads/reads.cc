@@ -6,6 +6,7 @@
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/base/fetch_ahead.h"
+#include "compute/owner/replication/absentees.h"
 
 namespace weir::owner {
 namespace {
@@ -162,6 +163,7 @@ auto Reads<Call>::BatchFor(Replicator& log, const Call& call, rpc::Sheddable she
   turn_end_.Schedule();
   open = &batches_[unsent_.back()];
   open->call.point.commit = log.commit();
+  open->appended = log.appended();
   open->deadline = loop_.now() + Replicator::kPatience;
   return *open;
 }
@@ -329,7 +331,10 @@ void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Ans
     return Settle(own);
   }
   reply_size_ = std::max(reply_size_ / 8 * 7, answer.body.size());
-  if (read.confirm == Confirm::kNo || is_confirmed) {
+  if (batch.log->opened_at() >= batch.appended && MayHavePassedIntent(batch, read, answer.body)) {
+    EndAsking(batch, read, Read::Stage::kDone);
+    Fail(read.recipient, Code::kRetry, "the key may have been locked meanwhile");
+  } else if (read.confirm == Confirm::kNo || is_confirmed) {
     EndAsking(batch, read, Read::Stage::kDone);
     Deliver(batch, read, answer.body);
   } else if (memory_.HasRoom(answer.body.size())) {
@@ -340,6 +345,16 @@ void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Ans
     EndAsking(batch, read, Read::Stage::kDone);
     Fail(read.recipient, Code::kBusy, "too many reads await their quorum");
   }
+}
+
+// A replica answers a lookup from its newest state. If the lookup was long on its way, that may
+// have an addition to a counter, and lack an earlier one whose intent was opened after the lookup
+// began.
+template <class Call>
+bool Reads<Call>::MayHavePassedIntent(const Batch& batch, const Read& read, std::string_view body) {
+  wire::Lookup::Reply reply;
+  return kLooksUp && read.confirm == Confirm::kYes && Decode(body, reply) &&
+         reply.at.position > batch.appended;
 }
 
 // The new batch knows of the attempts that have failed, and of the one that is about to.
@@ -359,6 +374,7 @@ auto Reads<Call>::Detach(Batch& batch, uint32_t serial, uint32_t index) -> Id {
       own.attempts.push_back({attempt.follower, attempt.sent, attempt.serial, attempt.has_failed});
   }
   own.round = batch.round;
+  own.appended = batch.appended;
   own.deadline = batch.deadline;
   own.attempt_count = batch.attempt_count;
   own.damaged_count = batch.damaged_count;
@@ -402,10 +418,11 @@ template <class Call>
 void Reads<Call>::OnRound(Id id, bool ours) {
   Batch* batch = batches_.Find(id);
   if (batch == nullptr) return;
+  const std::string why = ours ? "" : NamingAbsentees("the range has no quorum", *batch->log);
   WEIR_CHECK(ReadAnswers(batch->unconfirmed.view(), [&](const wire::Answer& answer) {
     Read& read = batch->reads[answer.index];
     WEIR_CHECK(std::exchange(read.stage, Read::Stage::kDone) == Read::Stage::kUnconfirmed);
-    ours ? Deliver(*batch, read, answer.body) : Fail(read.recipient, Code::kRetry, {});
+    ours ? Deliver(*batch, read, answer.body) : Fail(read.recipient, Code::kRetry, why);
   }));
   batch->unconfirmed.Clear();
   batch->awaits_round = false;
@@ -453,7 +470,7 @@ void Reads<Call>::OnLate(Id id) {
     }
   }
   if (loop_.now() >= batch->deadline)
-    FailAsked(*batch, Code::kBusy, "no replica of the range answers");
+    FailAsked(*batch, Code::kBusy, NamingAbsentees("no replica of the range answers", *batch->log));
   if (batch->asked_count == 0) return Settle(id);
   if (batch->attempts.empty()) {
     Send(id, *batch);

@@ -98,6 +98,7 @@ class Reads {
     Call call;  // Of lookups, only the point.
     Quota::Charge memory;
     uint64_t round = 0;
+    Position appended = 0;  // The end of the log when it began.
     Instant deadline;
     absl::InlinedVector<Attempt, 1> attempts;
     uint32_t attempt_count = 0;  // Ever.
@@ -127,6 +128,7 @@ class Reads {
   static void Foresee(const Batch& batch, size_t index);
   void OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Answer& answer,
                 bool is_confirmed);
+  static bool MayHavePassedIntent(const Batch& batch, const Read& read, std::string_view body);
   Id Detach(Batch& batch, uint32_t serial, uint32_t index);
   void OnFailure(Id id, Batch& batch, uint32_t serial, rpc::Code code, std::string_view detail);
   void OnRound(Id id, bool ours);
@@ -153,9 +155,7 @@ class Reads {
   // This turn's batches, and those of them that lookups may join.
   std::vector<Id> unsent_;
   absl::flat_hash_map<std::pair<const Replicator*, rpc::Sheddable>, Batch*> open_;
-  // Writes begin their reads at the end of the turn, so the batches leave behind that.
-  io::Deferred launch_{loop_, [this] { Launch(); }};
-  io::Deferred turn_end_{loop_, [this] { launch_.Schedule(); }};
+  io::Deferred turn_end_{loop_, [this] { Launch(); }, io::Deferred::Runs::kLast};
   Buffer scratch_;
   // Every batch that was sent is in one of these, until it is found to have been answered.
   WaitQueue<Id> fresh_;

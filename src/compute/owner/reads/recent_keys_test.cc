@@ -18,7 +18,6 @@ TEST(RecentKeys, MissesNoChangeAndKnowsOfFewOthersWhileWatched) {
   std::vector<Position> marks(5000);
   Position commit = 0;
   Position watched = 0;
-  int mistake_count = 0;
   for (Position end = 1; end < 50'000; ++end) {
     const size_t written = random() % marks.size();
     recent.Add(HashOf(written), marks[written] = end);
@@ -31,13 +30,10 @@ TEST(RecentKeys, MissesNoChangeAndKnowsOfFewOthersWhileWatched) {
 
     const size_t asked = random() % marks.size();
     const bool changed = recent.MayHaveChanged(HashOf(asked), watched);
-    const bool uncommitted = recent.MayHaveChanged(HashOf(asked), commit);
-    ASSERT_TRUE(uncommitted || marks[asked] <= commit);
+    ASSERT_EQ(recent.MayHaveChanged(HashOf(asked), commit), marks[asked] > commit);
     ASSERT_TRUE(changed || marks[asked] <= watched);
-    mistake_count += uncommitted && marks[asked] <= commit;
-    mistake_count += changed && marks[asked] <= watched && end <= watched + 300 && watched != 0;
+    ASSERT_TRUE(!changed || marks[asked] > watched || end > watched + 300 || watched == 0);
   }
-  EXPECT_LE(mistake_count, 10);
 }
 
 TEST(RecentKeys, RangesThatShareASlotMissNoChange) {

@@ -253,6 +253,7 @@ void Follower::Sync() {
   link_.phase = Phase::kSyncing;
   link_.paced = sync.paced = log_.CanSpare(*this);
   sync.start_over = link_.needs_checkpoint;
+  sync.unused_for_ms.value = std::min<int64_t>(log_.UnusedFor() / 1ms, UINT32_MAX);
   link_.sent = sync.target;
   pump_timer_.Within(kSilentAfter / 4);
   peer_.calls().Call(sync, link_lifetime_.Guard([this](const auto& result) { OnSynced(result); }));
@@ -341,18 +342,21 @@ void Follower::PostVerbs() {
   }
   if (link_.verbs_pending == 0) link_.awaited_since = lane_.loop.now();
   const size_t pending_before = link_.verbs_pending;
+  const Duration unused_for = log_.UnusedFor();
   // A WRITE that completes shows that the ticket worked, so it doubles as the round's probe.
   while (!link_.places.empty() && link_.sent - link_.written < kBytesPendingMax) {
     const std::string_view record = window.At(link_.sent);
     const Segments::Place place = link_.places.Pop();
     link_.sent += record.size();
     link_.probed_round = round;
+    if (unused_for > 0ns) verbs.Backdate(unused_for);
     verbs.Write(place.handle, place.offset, record, {link_.subscription, link_.sent, round});
     ++link_.verbs_pending;
   }
   // A FLUSH needs a verb before it, or a node that has restarted since the sync would complete it.
   if (link_.probed_round < round || (must_flush() && link_.verbs_pending == pending_before)) {
     link_.probed_round = round;
+    if (unused_for > 0ns) verbs.Backdate(unused_for);
     verbs.Read(link_.ticket.handle, 0, 0,
                {link_.subscription, streaming() ? link_.sent : 0, round});
     ++link_.verbs_pending;

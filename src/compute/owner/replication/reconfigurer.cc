@@ -185,8 +185,9 @@ bool Reconfigurer::Evict(const wire::Evict& request) {
   if (eviction.check) {
     eviction.check->Hurry();
   } else if (boot_id == 0) {
-    eviction.check.emplace(lane_, quorum::Purpose::kLeftOver, log_.range().bounds,
-                           [this, node] { OnEvictionNews(node); });
+    eviction.check.emplace(
+        lane_, quorum::Purpose::kLeftOver, log_.range().bounds,
+        [this, node] { OnEvictionNews(node); }, node);
   } else if (lane_.loop.now() >= eviction.next_check) {
     eviction.check.emplace(lane_, quorum::Purpose::kLeftOver, Bounds{},
                            [this, node, boot_id] { OnWriteOffNews(node, boot_id); });

@@ -20,6 +20,8 @@ constexpr Duration kUnresponsiveAfter = 250ms;
 // within these bounds. Then it also tries the witnesses or etcd.
 constexpr Duration kThirdCopyPatienceMin = 3ms;
 constexpr Duration kThirdCopyPatienceMax = 10ms;
+// Without witnesses it waits for so many. A mark goes through etcd, and costs that much CPU.
+constexpr int kRoundTripsPerMark = 4;
 // They are tried at once while more than this share of the last few commits has done without it.
 constexpr float kLateShareMax = 0.25F;
 constexpr float kLateShareWeight = 0.125F;
@@ -48,7 +50,9 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       commit_waiters_(lane.loop, kPatience, GiveUp),
       round_waiters_(lane.loop, kPatience, GiveUp),
       floor_(adoption.floor.value_or(Floor(began_))),
-      turn_end_(lane.loop, [this] { EndTurn(); }),
+      news_(lane.loop, [this] { TakeNews(); }),
+      turn_end_(
+          lane.loop, [this] { EndTurn(); }, io::Deferred::Runs::kLast),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
       third_timer_(lane.loop, [this] { ScheduleTurnEnd(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
@@ -69,7 +73,10 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
     Append(log::Kind::kReplicas, log::Replicas{adoption.recovery_order->replicas});
   // A join, if only of no keys, ends any other range that turns up with some of these.
   if ((adoption.recovery_order || lacks_join) && !adoption.join && state_.sealed == 0) {
-    const std::string retries = Encoded(log::RetryTable::Image{});
+    // A write in doubt may be among those that were lost, and yet have stayed in its other groups.
+    const bool may_span_groups = lane.directory.level() >= log::kTransactionsLevel;
+    const std::string retries =
+        Encoded(log::RetryTable::Image{.horizon = may_span_groups ? lane.loop.WallTime() : 0});
     Append(log::Kind::kJoin, log::Join{.end = range().bounds.end, .retries = retries});
   }
   if (adoption.join) Append(log::Kind::kJoin, *adoption.join);
@@ -102,16 +109,18 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
   return size;
 }
 
-void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
+void Replicator::AppendEntry(const log::Entry& entry, std::span<const log::Mutation> mutations) {
+  const bool is_plain = entry.kind == log::Entry::Kind::kWrite;
+  if (!is_plain && coder_.record_kind() == log::Kind::kWrites) CloseWrites();
   if (writes_.empty()) {
-    coder_ = {};
+    coder_ = log::EntryCoder(is_plain ? log::Kind::kWrites : log::Kind::kEntries);
     writes_ = window_.TakeSpare();
     writes_.Reserve(record_size_expected_);
     writes_.Extend(log::Record::kHeaderSize);
     ScheduleSends();
   }
   const size_t size_before = writes_.size();
-  coder_.Put(writes_, write);
+  coder_.Put(writes_, entry);
   for (const log::Mutation& mutation : mutations) {
     // The time may have moved on while a long write was evaluated. A feed would never end that
     // value.
@@ -120,13 +129,14 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     state_.Note(mutation);
   }
   writes_.PrefetchRoom(writes_.size() - size_before);
-  state_.retries.Add(write);
+  WEIR_CHECK(state_.Note(entry));
+  if (entry.kind == log::Entry::Kind::kOpen) opened_at_ = appended();
   if (writes_.size() >= kRecordSizeWanted) CloseWrites();
 }
 
 void Replicator::CloseWrites() {
   if (writes_.empty()) return;
-  state_.history.end = CloseRecord(writes_, log::Kind::kWrites).end();
+  state_.history.end = CloseRecord(writes_, coder_.record_kind()).end();
   record_size_expected_ = std::clamp(2 * writes_.size(), kKiB, kRecordSizeWanted + kKiB);
   window_.Append(std::exchange(writes_, {}));
 }
@@ -354,9 +364,13 @@ void Replicator::JoinTurn() {
   turn_end_.Schedule();
 }
 
-void Replicator::EndTurn() {
-  // This may admit waiting writes and start reads, which then leave with the rest.
+// This may admit waiting writes and start reads, which then leave with the rest.
+void Replicator::TakeNews() {
   if (std::exchange(has_news_, false)) AdvanceQuorum();
+}
+
+void Replicator::EndTurn() {
+  TakeNews();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   CloseWrites();
   turn_end_scheduled_ = false;  // Only now, as what the steps above have added leaves at once.
@@ -422,7 +436,9 @@ bool Replicator::ThirdCopyIsLate(Position committable) {
     const Duration round_trip(OnMajority([](const Follower& follower) -> uint64_t {
       return follower.peer().round_trip().value_or(0ns).count();
     }));
-    third_due_ = now + std::clamp(round_trip, kThirdCopyPatienceMin, kThirdCopyPatienceMax);
+    const int trip_count = state_.witnesses.empty() ? kRoundTripsPerMark : 1;
+    third_due_ =
+        now + std::clamp(trip_count * round_trip, kThirdCopyPatienceMin, kThirdCopyPatienceMax);
   }
   // Under --ack memory each replica is asked only once.
   if (now >= third_due_ || late_share_ > kLateShareMax || !lane_.options.ack_disk) return true;

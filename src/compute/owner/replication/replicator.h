@@ -10,7 +10,7 @@
 #include "compute/owner/replication/witnesses.h"
 #include "compute/owner/takeover/takeover.h"
 #include "compute/owner/wait_queue.h"
-#include "protocol/log/write_coder.h"
+#include "protocol/log/entries.h"
 #include "protocol/topology/set_history.h"
 
 namespace weir::owner {
@@ -58,9 +58,12 @@ class Replicator {
   // Appends the start record.
   Replicator(Lane& lane, Listener& listener, Adoption adoption);
 
+  // Tells it the range's uses, which it passes on to the replicas for later owners.
+  void set_past(const KeyUses::Past& past) { past_ = &past; }
+
   // At least the size of a record that holds just such a write.
   static size_t SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes);
-  void AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations);
+  void AppendEntry(const log::Entry& entry, std::span<const log::Mutation> mutations);
   template <class Body>
   void Append(log::Kind kind, const Body& body) {
     CloseWrites();
@@ -75,6 +78,8 @@ class Replicator {
 
   // All that was appended so far has committed once the commit point reaches this.
   Position appended() const { return window_.end() + (writes_.empty() ? 0 : 1); }
+  // What that was just after the last intent was opened.
+  Position opened_at() const { return opened_at_; }
   // May run the waiter at once.
   void AfterCommit(Waiter waiter);
   // Has the replicas apply all that was appended so far as soon as it commits.
@@ -150,6 +155,12 @@ class Replicator {
   // For followers and witnesses.
   Position HeldByQuorumWithout(const std::string& node) const;
   bool IsConfirmed(uint64_t round) const;
+  // For so long at least, no request has come, by any node's clock. 0 if it is too short to matter.
+  Duration UnusedFor() const {
+    if (past_ == nullptr || past_->used_at() > lane_.loop.now() - 5ms) return 0ns;
+    const Duration age = lane_.loop.now() - past_->used_at();
+    return age - age / 1000;
+  }
   const log::History& history() const { return state_.history; }
   const LogWindow& window() const { return window_; }
   Duration age() const { return lane_.loop.now() - began_; }
@@ -184,6 +195,7 @@ class Replicator {
   bool CompleteIsDue() const;
   void ScheduleTurnEnd() {
     has_news_ = true;
+    news_.Schedule();
     ScheduleSends();
   }
   // Enough for new writes and rounds, which neither commit anything nor make room.
@@ -191,6 +203,7 @@ class Replicator {
     if (!std::exchange(turn_end_scheduled_, true)) JoinTurn();
   }
   void JoinTurn();
+  void TakeNews();
   void EndTurn();
   void AdvanceQuorum();
   Position HeldByThree() const;
@@ -217,11 +230,12 @@ class Replicator {
   bool wants_marks_ = false;
   Lane& lane_;
   Listener& listener_;
+  const KeyUses::Past* past_ = nullptr;
   log::RangeState
       state_;  // At the end of the log, with the writes of the open record in its retry table.
   LogWindow window_;
   Buffer writes_;  // The record being filled.
-  log::WriteCoder coder_;
+  log::EntryCoder coder_;
   size_t record_size_expected_ = kKiB;
   std::deque<Follower> followers_;
   Witnesses witnesses_{lane_, *this};
@@ -231,6 +245,7 @@ class Replicator {
   const bool sole_copy_;
 
   Position commit_;
+  Position opened_at_ = 0;
   Position first_commit_ = 0;  // The end of the start record.
   Position enrolled_at_ = 0;   // The end of the last identity record, or of the start record.
   Position urgent_ = 0;        // See MarkUrgent().
@@ -257,6 +272,7 @@ class Replicator {
 
   Epoch rival_epoch_ = 0;
   LaneId rival_;
+  io::Deferred news_;
   io::Deferred turn_end_;
   io::Timer idle_timer_;
   io::Timer third_timer_;

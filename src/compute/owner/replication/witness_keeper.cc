@@ -59,8 +59,8 @@ void WitnessKeeper::Look() {
 // Under --ack memory one mark covers a node's whole run, so no write waits for etcd anyway.
 std::vector<std::string> WitnessKeeper::Wanted(const log::Witnesses& named) {
   if (!lane_.options.ack_disk) return {};
-  return ChooseWitnesses(log_.range(), lane_.directory.WitnessCandidates(),
-                         [&](const std::string& node) {
+  return ChooseWitnesses(log_.range(), lane_.options.lane_id.node,
+                         lane_.directory.WitnessCandidates(), [&](const std::string& node) {
                            NoteLink& link = lane_.PeerNamed(node).notes();
                            link.Probe();
                            return Has(named.serving, node) ? !link.gone() : link.answers();

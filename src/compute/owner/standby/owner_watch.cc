@@ -23,8 +23,9 @@ constexpr double kPatienceWhenBusy = 1.5;
 // After so many times its patience, a standby that could not act leaves the matter to the leases.
 // It was probably cut off itself, and may hear the replicas again before it hears the owner.
 constexpr int kPatiencesUntilStale = 4;
-// A lane that is silent for so long may hang, and the leases do not notice that.
-constexpr int kPatiencesUntilIdleAreTaken = 64;
+// A lane that is silent for so long may hang, and one that is stuck may have lost its way to the
+// replicas. The leases notice neither.
+constexpr int kPatiencesUntilHung = 64;
 
 Counter suspicions("weir_standby_suspicions_total",
                    "Times that a watched owner's beat was overdue");
@@ -78,7 +79,8 @@ bool OwnerWatch::TakeOffered(absl::FunctionRef<bool(const Bounds&)> has_request)
 
 void OwnerWatch::Raise(Owner& owner, const wire::CoveredRange& range, Cause cause) {
   if (!range.is_idle.value) return alarm_(range, cause, Step::kTake);
-  if (owner.offered.emplace(range.route.range.id, cause).second) alarm_(range, cause, Step::kOffer);
+  const auto [offer, is_new] = owner.offered.emplace(range.route.range.id, cause);
+  if (std::exchange(offer->second, cause) != cause || is_new) alarm_(range, cause, Step::kOffer);
 }
 
 void OwnerWatch::Stop() {
@@ -137,7 +139,7 @@ void OwnerWatch::Look(Owner& owner) {
 void OwnerWatch::AwaitRequests(Owner& owner) {
   if (owner.offered.empty()) return;
   const Instant now = lane_.loop.ExactNow();
-  const Duration wait = kPatiencesUntilIdleAreTaken * lane_.options.standby_patience;
+  const Duration wait = kPatiencesUntilHung * lane_.options.standby_patience;
   if (now < *owner.heard_at + wait || now > owner.look_due + owner.least_patience)
     return LookAt(owner, std::max(*owner.heard_at + wait, now + owner.least_patience));
   for (const auto& [id, cause] : std::exchange(owner.offered, {})) {
@@ -185,7 +187,10 @@ void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRang
         replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
     owner.counts_as_late |= IsLate(owner, std::min<uint64_t>(lag_us, UINT32_MAX) * 1us);
     if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
-      Raise(owner, covered->second, Cause::kStuck);
+      // That is no slow machine, so it loses as many ranges as a silent one.
+      const bool is_hung =
+          std::cmp_greater(lag_us, kPatiencesUntilHung * lane_.options.standby_patience / 1us);
+      Raise(owner, covered->second, is_hung ? Cause::kSilent : Cause::kStuck);
     }
   }
 }

@@ -118,7 +118,7 @@ void Claim::AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor,
 }
 
 void Claim::Register(Epoch epoch) {
-  lane_.lease_holder.Claim({id(), lane_.options.lane_id.lane, epoch});
+  lane_.lease_holder.Claim({id(), lane_.options.lane_id.lane, epoch}, take_.range.replicas);
 }
 
 void Claim::Announce() {

@@ -71,7 +71,8 @@ bool Cleanup::Judge(const quorum::SeenCopy& seen) {
 void Cleanup::RenewLease() {
   const RangeId range = order_.log.range.id;
   if (lane_.claimed.contains(range)) return;
-  lane_.lease_holder.Claim({range, lane_.options.lane_id.lane, leased_epoch_});
+  lane_.lease_holder.Claim({range, lane_.options.lane_id.lane, leased_epoch_},
+                           order_.log.range.replicas);
 }
 
 void Cleanup::End() {

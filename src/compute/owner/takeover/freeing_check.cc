@@ -15,9 +15,11 @@ constexpr size_t kFewReads = 16;
 
 }  // namespace
 
-FreeingCheck::FreeingCheck(Lane& lane, quorum::Purpose purpose, Bounds keys, Task on_news)
+FreeingCheck::FreeingCheck(Lane& lane, quorum::Purpose purpose, Bounds keys, Task on_news,
+                           std::string holder)
     : lane_(lane),
       purpose_(purpose),
+      holder_(std::move(holder)),
       keys_(std::move(keys)),
       pause_(kPauseMin),
       next_survey_(lane.loop, [this] { Survey(); }),
@@ -79,7 +81,15 @@ void FreeingCheck::ListCopies() {
     next_survey_.After(pause_);
     pause_ = std::min(2 * pause_, kPauseMax);
   };
-  search_.emplace(lane_, keys_, std::vector<std::string>(), visit, done);
+  if (holder_.empty()) {
+    search_.emplace(lane_, keys_, std::vector<std::string>(), visit, done);
+  } else {
+    std::set<std::string> nodes = {holder_};
+    for (const Route& route : confirmed_) {
+      nodes.insert(route.range.replicas.begin(), route.range.replicas.end());
+    }
+    search_.emplace(lane_, std::move(nodes), keys_, visit, done);
+  }
   owners_.clear();
 }
 

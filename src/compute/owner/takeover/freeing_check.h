@@ -7,7 +7,7 @@ namespace weir::owner {
 
 // Gathers what quorum::Freeing needs, for as long as it exists:
 //
-//   the keys' owners are confirmed -> all memory nodes show their copies -> if there are enough
+//   the keys' owners are confirmed -> the memory nodes show their copies -> if there are enough
 //   later ones, those read their files -> the first two steps are repeated
 //
 // The first two steps are a survey. Surveys follow each other at growing pauses, and nothing that
@@ -16,7 +16,9 @@ class FreeingCheck {
  public:
   // `on_news` runs when a survey has learned more or has ended. It may destroy this object.
   // Owners are confirmed only for left-over copies, from the first of `keys` on.
-  FreeingCheck(Lane& lane, quorum::Purpose purpose, Bounds keys, Task on_news);
+  // If such a copy's node is known, it asks only that `holder` and the owners' replicas.
+  FreeingCheck(Lane& lane, quorum::Purpose purpose, Bounds keys, Task on_news,
+               std::string holder = {});
 
   // Asks for what is missing, if the answer is no.
   bool Allows(const quorum::Freeing& freeing, bool urgent = false);
@@ -40,6 +42,7 @@ class FreeingCheck {
 
   Lane& lane_;
   const quorum::Purpose purpose_;
+  const std::string holder_;
   Bounds keys_;
   std::vector<Route> confirmed_;
   std::vector<quorum::SeenCopy> copies_;

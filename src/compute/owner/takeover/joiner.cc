@@ -16,6 +16,7 @@ using rpc::Code;
 constexpr size_t kTrialPageCountMax = 3;
 constexpr size_t kGrowthMax = 64 * kKiB;
 constexpr size_t kRetryBytesMax = 256 * kKiB;
+constexpr Duration kGapPatience = 1s;
 constexpr Duration kBackoffMin = 2ms;
 constexpr Duration kBackoffMax = 500ms;
 constexpr Duration kSuccessorRangeLookPeriod = 5s;
@@ -63,11 +64,14 @@ void Joiner::TryAgreed(rpc::ReplyTo to) {
   const auto on_rows = [this, &server = lane_.server, alive = lifetime_.watch(), to,
                         read_from = log_.commit()](std::optional<std::string> rows) {
     auto decide = [this, &server, alive, to, read_from,
-                   rows = std::move(rows)](std::optional<TimeSpan> now) {
-      const std::string_view obstacle =
-          alive.expired() ? "the range has moved" : Obstacle(rows, read_from);
-      if (!obstacle.empty()) return server.Fail(to, Code::kRetry, obstacle);
-      Seal(to, std::max(log_.state().time, now ? now->earliest : 0));
+                   rows = std::move(rows)](std::optional<TimeSpan> now) mutable {
+      auto seal = [this, &server, alive, to, read_from, rows = std::move(rows), now] {
+        const std::string_view obstacle =
+            alive.expired() ? "the range has moved" : Obstacle(rows, read_from);
+        if (!obstacle.empty()) return server.Fail(to, Code::kRetry, obstacle);
+        Seal(to, std::max(log_.state().time, now ? now->earliest : 0));
+      };
+      alive.expired() ? seal() : AwaitGap(lane_.loop.now() + kGapPatience, std::move(seal));
     };
     const Replicator* lower =
         alive.expired() ? nullptr : neighbours_.ServedBelow(log_.range().bounds.start);
@@ -77,13 +81,21 @@ void Joiner::TryAgreed(rpc::ReplyTo to) {
   ReadRows(log_.range().bounds, kTrialPageCountMax, "", on_rows);
 }
 
+void Joiner::AwaitGap(Instant deadline, absl::AnyInvocable<void()> then) {
+  if (!log_.state().has_transactions() || lane_.loop.now() >= deadline) return then();
+  log_.AfterRound(log_.NextRound(), [this, alive = lifetime_.watch(), deadline,
+                                     then = std::move(then)](bool ours) mutable {
+    ours && !alive.expired() ? AwaitGap(deadline, std::move(then)) : then();
+  });
+}
+
 std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,
                                   Position read_from) const {
   const log::RangeState& state = log_.state();
   if (sealed()) return "it is being joined already";
   if (!rows || rows->size() > wire::Join::kRowBytesMax) return "it holds too much";
   if (!MayBeSealed(state) || (state.reserved && !rows->empty())) {
-    return "a snapshot or an operator's split needs it";
+    return "a snapshot, a transaction or an operator's split needs it";
   }
   if (log_.appended() - read_from > kGrowthMax || state.retries.bytes() > kRetryBytesMax) {
     return "it is being written";

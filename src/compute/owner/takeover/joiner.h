@@ -30,9 +30,13 @@ struct JoinPayload {
   Instant served_until;
 };
 
-inline bool MayBeSealed(const log::RangeState& state) {
-  return !state.range.bounds.start.empty() && state.pins.empty() &&
+// Nothing that lasts stands in the way. Transactions come and go, so a join waits for a gap.
+inline bool IsJoinable(const log::RangeState& state) {
+  return !state.range.bounds.start.empty() && state.pins.empty() && state.secondary.allows_seal() &&
          (!state.reserved || state.erased);
+}
+inline bool MayBeSealed(const log::RangeState& state) {
+  return !state.has_transactions() && IsJoinable(state);
 }
 
 // Joins a range to the one below:
@@ -91,6 +95,9 @@ class Joiner {
 
   void ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done);
   void TryAgreed(rpc::ReplyTo to);
+  // Runs `then` once the range has no intent or delivery, and at the latest soon after `deadline`.
+  // It also runs if the joiner goes first.
+  void AwaitGap(Instant deadline, absl::AnyInvocable<void()> then);
   std::string_view Obstacle(const std::optional<std::string>& rows, Position read_from) const;
   // `now` is a time that this range has reached, by its log or its clocks.
   void Seal(rpc::ReplyTo to, UnixMs now);

@@ -21,6 +21,19 @@ Search::Search(Lane& lane, Bounds keys, std::vector<std::string> required, Visit
       done_(std::move(done)),
       patience_(lane.loop, [this] { EndIfDue(); }) {
   searches.Add();
+  Ask(lane);
+}
+
+Search::Search(Lane& lane, std::set<std::string> nodes, Bounds keys, Visit visit, Done done)
+    : keys_(std::move(keys)),
+      awaited_(std::move(nodes)),
+      visit_(std::move(visit)),
+      done_(std::move(done)),
+      patience_(lane.loop, [this] { EndIfDue(); }) {
+  Ask(lane);
+}
+
+void Search::Ask(Lane& lane) {
   std::erase_if(awaited_, [&](const std::string& node) { return lane.directory.IsLost(node); });
   awaited_.insert(required_.begin(), required_.end());
   unheard_ = awaited_;

@@ -18,8 +18,11 @@ class Search {
 
   // It is not complete without all of the `required` nodes.
   Search(Lane& lane, Bounds keys, std::vector<std::string> required, Visit visit, Done done);
+  // Asks only these nodes, so it shows nothing of the others' copies.
+  Search(Lane& lane, std::set<std::string> nodes, Bounds keys, Visit visit, Done done);
 
  private:
+  void Ask(Lane& lane);
   void OnAnswer(const std::string& node, const IndexedInventory* inventory);
   void EndIfDue();
 

@@ -113,7 +113,7 @@ void Takeover::CheckFounded() {
   const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
     founded_ = founded_ || (copy.route.range.id == take_.range.id && !quorum::IsBeingFounded(copy));
   };
-  search_.emplace(lane_, Bounds(), Names(), visit,
+  search_.emplace(lane_, take_.range.bounds, Names(), visit,
                   [this](const std::set<std::string>& /*missing*/) {
                     founded_ ? Attempt() : std::exchange(done_, nullptr)(std::nullopt);
                   });
@@ -133,13 +133,14 @@ void Takeover::CheckRecoveryOrder() {
       old_copies_.emplace_back(node, copy);
     }
   };
-  search_.emplace(lane_, Bounds(), Names(), visit, [this](const std::set<std::string>& missing) {
-    const auto fell_silent = [&](const std::string& node) { return missing.contains(node); };
-    const bool may_hide_copy = std::ranges::any_of(take_.surveyed, fell_silent);
-    if (expired_ || HasLaterSource() || may_hide_copy) return Expire();
-    RetireOldCopies();
-    Attempt();
-  });
+  search_.emplace(
+      lane_, take_.range.bounds, Names(), visit, [this](const std::set<std::string>& missing) {
+        const auto fell_silent = [&](const std::string& node) { return missing.contains(node); };
+        const bool may_hide_copy = std::ranges::any_of(take_.surveyed, fell_silent);
+        if (expired_ || HasLaterSource() || may_hide_copy) return Expire();
+        RetireOldCopies();
+        Attempt();
+      });
 }
 
 bool Takeover::HasLaterSource() const {
@@ -201,6 +202,11 @@ void Takeover::Ask(const Names& nodes) {
         (take_.donor.empty() ? Has(take_.range.replicas, node) : node == take_.donor)) {
       fence.found = take_.range;
       fence.ancestor = take_.ancestor;
+      fence.phase = take_.phase;
+      if (fence.phase.value.number != 0) {
+        lane_.PeerNamed(node).calls().Call(wire::RaiseLevel{log::kSecondaryLevel},
+                                           [](const auto& /*result*/) {});
+      }
     }
     if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
     fence.wants_room = true;

@@ -45,6 +45,7 @@ class Admission {
     const Position before = std::exchange(counted_, log_.commit());
     commits_.OnCommit(lane_.loop.now(), delay, counted_ - before);
   }
+  Duration quickest_commit() const { return commits_.quickest(); }
   void OnProgress();
   // Fails all that wait with kRetry.
   void Abort();

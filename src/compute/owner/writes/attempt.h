@@ -8,13 +8,17 @@
 #include "common/base/kept_bytes.h"
 #include "compute/owner/expiry/node_clock.h"
 #include "compute/owner/key_uses.h"
+#include "compute/owner/transactions/coordinator.h"
 #include "compute/owner/writes/long_write.h"
 
 namespace weir::owner {
 
 // One attempt at a write, decoded and valid. It points into the call that it came in, or into its
-// long write. The fields that it shares with wire::Write are explained there.
+// long write or its transaction. The fields that it shares with wire::Write are explained there.
 struct AttemptFields {
+  // Another owner's Prepare or Finish takes the same path. Its operations are the whole call.
+  enum class Role : uint8_t { kWrite, kPrepare, kFinish };
+
   HashedKey first_key() const { return {steps.front().key, hash}; }
   uint64_t floor() const { return number - floor_distance; }
 
@@ -25,9 +29,10 @@ struct AttemptFields {
   uint64_t after_distance = 0;
   uint64_t party = 0;  // Among those of all clients.
   std::string_view operations;
-  std::span<const Operation> steps;
-  uint64_t hash = 0;  // Of its first key.
-  size_t size = 0;    // With which it has last applied for admission.
+  std::span<const Operation> steps;  // All of one group.
+  uint64_t hash = 0;                 // Of its first key.
+  size_t size = 0;                   // With which it has last applied for admission.
+  Role role = Role::kWrite;
   bool in_doubt = false;
   bool withdrawn = false;
   bool insists = false;
@@ -54,6 +59,31 @@ struct Attempt : AttemptFields {
              .insists = request.insists.value,
              .has_lease_period = request.lease_period != lease::kNoLeasePeriod}};
   }
+  static Attempt Of(Item to, const wire::IntentCall& call, std::string_view encoded,
+                    std::span<const Operation> steps, uint64_t hash) {
+    return {
+        {.to = to,
+         .client = call.client,
+         .number = call.number,
+         .floor_distance = call.floor_distance,
+         .party = call.party,
+         .operations = encoded,
+         .steps = steps,
+         .hash = hash,
+         .role = call.kind == wire::IntentCall::Kind::kPrepare ? Role::kPrepare : Role::kFinish}};
+  }
+  // Makes it the home's share of a transaction across groups.
+  void SpreadOut(Sender sender) {
+    across = std::make_shared<Coordinator::Transaction>(
+        operations, steps,
+        wire::IntentCall{.client = client,
+                         .number = number,
+                         .floor_distance = floor_distance,
+                         .party = party,
+                         .sender = sender});
+    operations = across->operations();
+    steps = across->home_steps();
+  }
   // As much as its refusal needs.
   Attempt Stub() const {
     Attempt stub{static_cast<const AttemptFields&>(*this)};
@@ -61,16 +91,33 @@ struct Attempt : AttemptFields {
     return stub;
   }
 
-  bool puts() const { return long_write ? long_write->puts : wire::HasPut(steps); }
+  // Whether it is any piece of a transaction across groups.
+  bool is_linked() const { return role != Role::kWrite || across != nullptr; }
+  // Requires another role than kWrite.
+  wire::IntentCall call() const {
+    wire::IntentCall decoded;
+    WEIR_CHECK(Decode(operations, decoded));
+    return decoded;
+  }
+  std::span<const Operation> all_steps() const { return across ? across->steps() : steps; }
+
+  // A Finish frees keys, so it has the room that is kept for erasures.
+  bool puts() const {
+    return long_write ? long_write->puts : role != Role::kFinish && wire::HasPut(all_steps());
+  }
   bool writes() const {
-    return long_write ? long_write->writes : std::ranges::any_of(steps, wire::Writes);
+    return long_write ? long_write->writes : std::ranges::any_of(all_steps(), wire::Writes);
   }
   bool sets_deadlines() const {
-    return long_write ? long_write->sets_deadlines : std::ranges::any_of(steps, wire::SetsDeadline);
+    return long_write ? long_write->sets_deadlines
+                      : std::ranges::any_of(all_steps(), wire::SetsDeadline);
   }
 
   std::shared_ptr<LongWrite> long_write;
+  std::shared_ptr<Coordinator::Transaction> across;
   KeyUses::Place place;
+  Rank arrival = 0;  // Worked out once, when it first asks for its keys.
+  uint64_t tag = 0;  // If the Siding knows it.
 };
 
 // An attempt that outlives the call that it came in.
@@ -78,15 +125,11 @@ class KeptAttempt : public Attempt {
  public:
   explicit KeptAttempt(Attempt&& attempt) : Attempt(std::move(attempt)) {
     is_in_bounds = false;
-    if (long_write) return;
+    if (long_write || across) return;
     const std::string_view old = std::exchange(operations, bytes_.Copy(operations));
     steps_.assign(steps.begin(), steps.end());
     steps = {steps_.data(), steps_.size()};
-    for (Operation& step : steps_) {
-      for (std::string_view* field : {&step.key, &step.value, &step.expected}) {
-        *field = operations.substr(field->empty() ? 0 : field->data() - old.data(), field->size());
-      }
-    }
+    wire::Repoint({steps_.data(), steps_.size()}, old, operations);
   }
   KeptAttempt(const KeptAttempt&) = delete;
   KeptAttempt& operator=(const KeptAttempt&) = delete;

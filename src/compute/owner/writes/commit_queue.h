@@ -32,6 +32,7 @@ class CommitQueue {
     overload_.Observe(now, overloaded(now) ? delay - quickest() : delay);
   }
 
+  Duration quickest() const { return std::min(quickest_, quickest_before_); }
   bool overloaded(Instant now) const { return overload_.active(now); }
   // For each write that arrives while it is.
   bool Sheds(const io::Loop& loop, size_t backlog) {
@@ -50,8 +51,6 @@ class CommitQueue {
   static constexpr Duration kTarget = 20ms;
   static constexpr Duration kSpan = 2s;
   static constexpr std::chrono::duration<double> kRateTime = 250ms;
-
-  Duration quickest() const { return std::min(quickest_, quickest_before_); }
 
   rpc::Overload overload_{{.tolerated = 250ms, .target = kTarget, .calm = kCalmTime}};
   Duration delay_{};

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <string>
+#include <utility>
 
 #include "common/base/types.h"
 
@@ -19,37 +20,50 @@ class CounterCache {
   };
 
   const Sum* Find(std::string_view key) const {
-    if (values_.empty()) return nullptr;
-    const auto found = values_.find(View(key));
-    return found == values_.end() ? nullptr : &found->second;
+    if (!is_used_) return nullptr;
+    for (const Sums* sums : {&newer_, &older_}) {
+      if (const auto found = sums->find(View(key)); found != sums->end()) return &found->second;
+    }
+    return nullptr;
   }
 
   // The value must be the key's as of the end of the log.
   void Add(std::string_view key, std::string_view value, UnixMs deadline) {
     const size_t size = SizeOf(key, value);
     if (size > kSizeMax) return;
-    if (size_ + size > kSizeMax) *this = {};
-    if (values_.try_emplace(View(key), Sum{std::string(value), deadline}).second) size_ += size;
+    is_used_ = true;
+    if (size_ + size > kSizeMax) {
+      std::swap(newer_, older_);
+      newer_.erase(newer_.begin(), newer_.end());  // It keeps its room.
+      size_ = 0;
+    }
+    if (newer_.try_emplace(View(key), Sum{std::string(value), deadline}).second) size_ += size;
   }
 
   void OnWrite(std::string_view key) {
-    if (values_.empty()) return;
-    const auto found = values_.find(View(key));
-    if (found == values_.end()) return;
-    size_ -= SizeOf(key, found->second.value);
-    values_.erase(found);
+    if (!is_used_) return;
+    older_.erase(View(key));
+    if (const auto found = newer_.find(View(key)); found != newer_.end()) {
+      size_ -= SizeOf(key, found->second.value);
+      newer_.erase(found);
+    }
   }
 
  private:
-  static constexpr size_t kSizeMax = 32 * kKiB;
+  using Sums = absl::flat_hash_map<std::string, Sum>;
+
+  static constexpr size_t kSizeMax = 48 * kKiB;
 
   static absl::string_view View(std::string_view key) { return {key.data(), key.size()}; }
   static size_t SizeOf(std::string_view key, std::string_view value) {
     return 2 * sizeof(std::string) + key.size() + value.size();
   }
 
-  absl::flat_hash_map<std::string, Sum> values_;
+  bool is_used_ = false;
   size_t size_ = 0;
+  // When the newer is full, the older is dropped. So a counter that is in use stays.
+  Sums newer_;
+  Sums older_;
 };
 
 }  // namespace weir::owner

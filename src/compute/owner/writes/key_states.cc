@@ -78,6 +78,11 @@ void KeyStates::OnCleared(const Bounds& keys, Position mark) {
   }
 }
 
+void KeyStates::OnPhase(Position mark) {
+  OnCleared({"-", "-"}, mark);
+  for (Reading* reading : readings_) reading->spoiled_ = true;
+}
+
 void KeyStates::KeepSums(std::span<const Operation> steps, const Reading& own) {
   for (const Operation& step : steps) {
     if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;

@@ -50,6 +50,8 @@ class KeyStates {
   void OnLogged(std::span<const log::Mutation> mutations, const HashedKey& first, Position mark,
                 Reading* own);
   void OnCleared(const Bounds& keys, Position mark);
+  // A secondary loads rows without OnLogged(). So nothing that is known outlasts one of its phases.
+  void OnPhase(Position mark);
   // After OnLogged(): keeps the sums that the steps have made.
   void KeepSums(std::span<const Operation> steps, const Reading& own);
   void OnCommit(Position commit) { recent_keys_.OnCommit(commit); }

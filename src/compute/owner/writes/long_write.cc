@@ -5,20 +5,17 @@
 namespace weir::owner {
 namespace {
 
-bool UsesWatch(const Operation& step) {
-  return step.kind == Operation::Kind::kWatch || step.condition == Operation::Condition::kUnchanged;
-}
-
 void Examine(LongWrite& write, uint32_t level) {
   const bool decoded = wire::DecodeOperations(write.request.operations, write.operations);
   write.validity = decoded ? wire::Validate(write.operations, level)
                            : Status{Status::Code::kInvalid, "the write is malformed"};
-  if (!write.validity.ok()) return;
+  write.spans_groups = write.validity.ok() && wire::SpansGroups(write.operations);
+  if (!write.validity.ok() || write.spans_groups) return;
   const auto [lowest, highest] = std::ranges::minmax_element(write.operations, {}, &Operation::key);
   write.keys = {KeySpan::Through(lowest->key, highest->key)};
   write.writes = std::ranges::any_of(write.operations, wire::Writes);
   write.puts = wire::HasPut(write.operations);
-  write.uses_watches = std::ranges::any_of(write.operations, UsesWatch);
+  write.uses_watches = std::ranges::any_of(write.operations, wire::UsesWatch);
   write.sets_deadlines = std::ranges::any_of(write.operations, wire::SetsDeadline);
   write.values.Want(write.operations, /*has_deadlines=*/true);
   write.values.Sort();

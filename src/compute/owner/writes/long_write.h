@@ -22,6 +22,7 @@ struct LongWrite {
   std::vector<Operation> operations;
   // It counts as a use of all keys between its own, as they would fill the slots.
   std::optional<KeyUses::Keys> keys;
+  bool spans_groups = false;  // It has few steps then, and the lane does the rest.
   bool writes = false;
   bool puts = false;
   bool sets_deadlines = false;

@@ -31,8 +31,9 @@ std::optional<int64_t> IntegerOf(const std::optional<Excerpt>& value) {
 
 class Evaluation {
  public:
-  Evaluation(const Values& values, Watches& watches, TimeSpan now, Effect& effect)
-      : values_(values), watches_(watches), now_(now), effect_(effect) {}
+  Evaluation(const Values& values, const Values* foreign, Watches& watches, TimeSpan now,
+             Effect& effect)
+      : values_(values), foreign_(foreign), watches_(watches), now_(now), effect_(effect) {}
 
   void Run(std::span<const Operation> steps) && {
     uint64_t skip_count = 0;
@@ -62,6 +63,7 @@ class Evaluation {
 
   // For the last of those steps. After a check, they still tell what they saw.
   void Fail(Failure failure, std::span<const Operation> steps) {
+    effect_.failure = failure;
     effect_.mutations.clear();
     const Buffer taken = std::exchange(effect_.outcomes, {});
     wire::EncodeFailure(effect_.outcomes, failure, steps.size() - 1);
@@ -82,8 +84,7 @@ class Evaluation {
     const auto found = written_.find(step.key);
     std::optional<Written> written;
     if (found != written_.end()) written = found->second;
-    const bool reads =
-        wire::ReadsKey(step) || (step.kind == Kind::kWatch && values_.Find(step.key));
+    const bool reads = wire::ReadsKey(step) || (step.kind == Kind::kWatch && Find(step.key));
     std::optional<Excerpt> old = reads ? Current(step, written) : std::nullopt;
     if (old && HasPassed(old->deadline)) old.reset();
 
@@ -92,8 +93,11 @@ class Evaluation {
     Outcome outcome = Reported(step, old);
     outcome.applied = step.kind != Kind::kRead && Meets(step, old);
     if (step.kind == Kind::kIf && !outcome.applied) skip_count = step.amount;
-    if (step.kind == Kind::kWatch && outcome.applied)
-      outcome.watch = watches_.Begin(step.key, old ? old->deadline : 0);
+    if (step.kind == Kind::kWatch && outcome.applied) {
+      const Values::Entry* entry = FindForeign(step.key);
+      outcome.watch =
+          entry ? entry->foreign.watch : watches_.Begin(step.key, old ? old->deadline : 0);
+    }
 
     std::string old_value;  // A change in place would spoil the view.
     if (wire::Modifies(step)) outcome.old_value = old_value = outcome.old_value;
@@ -110,12 +114,31 @@ class Evaluation {
     return step.kind == Kind::kCheck && !outcome.applied ? Failure::kCheck : Failure::kNone;
   }
 
+  const Values::Entry* FindForeign(std::string_view key) const {
+    return foreign_ != nullptr ? foreign_->Find(key) : nullptr;
+  }
+
+  const Values::Entry* Find(std::string_view key) const {
+    const Values::Entry* own = values_.Find(key);
+    return own != nullptr ? own : FindForeign(key);
+  }
+
+  bool IsUnchanged(const Operation& step) {
+    const Values::Entry* entry = FindForeign(step.key);
+    if (entry == nullptr) {
+      return watches_.IsUnchanged(step.key, step.watch) &&
+             !HasPassed(watches_.DeadlineOf(step.key));
+    }
+    return step.watch != 0 && step.watch == entry->foreign.watch &&
+           !HasPassed(entry->Get().value_or(Excerpt{}).deadline);
+  }
+
   std::optional<Excerpt> Current(const Operation& step, std::optional<Written> written) const {
     if (written) {
       const auto& [key, value, deadline] = effect_.mutations[written->mutation];
       return value ? std::optional(Excerpt{value->size(), 0, *value, deadline}) : std::nullopt;
     }
-    const Values::Entry* read = values_.Find(step.key);
+    const Values::Entry* read = Find(step.key);
     WEIR_CHECK(read != nullptr);
     return read->Get();
   }
@@ -156,8 +179,7 @@ class Evaluation {
       case Condition::kNotEquals:
         return !old || old->bytes != step.expected;
       case Condition::kUnchanged:
-        return watches_.IsUnchanged(step.key, step.watch) &&
-               !HasPassed(watches_.DeadlineOf(step.key));
+        return IsUnchanged(step);
       case Condition::kExpires:
         return old && old->deadline != 0;
       case Condition::kNeverExpires:
@@ -272,6 +294,7 @@ class Evaluation {
   }
 
   const Values& values_;
+  const Values* const foreign_;
   Watches& watches_;
   const TimeSpan now_;
   UnixMs deadline_ = 0;  // Of whatever the present step writes.
@@ -285,10 +308,10 @@ class Evaluation {
 }  // namespace
 
 Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches,
-                TimeSpan now, Buffer spare) {
+                TimeSpan now, Buffer spare, const Values* foreign) {
   spare.Clear();
   Effect effect{.outcomes = std::move(spare)};
-  Evaluation(values, watches, now, effect).Run(operations);
+  Evaluation(values, foreign, watches, now, effect).Run(operations);
   return effect;
 }
 

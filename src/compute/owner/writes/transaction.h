@@ -16,6 +16,7 @@ struct Effect {
   absl::InlinedVector<log::Mutation, 1> mutations;
   std::forward_list<std::string> made_values;
   Buffer outcomes;
+  wire::Failure failure = wire::Failure::kNone;
   // The latest deadline that it took for passed. The log must reach that first.
   UnixMs passed = 0;
   UnixMs pending = UINT64_MAX;    // The earliest that it took for not passed.
@@ -30,9 +31,9 @@ struct Effect {
 
 // Works out the effect, given the value of every key that must be read. If a check or any other
 // step fails, or a limit is passed, it has no mutations, and its outcomes say why. They use the
-// room of `spare`.
+// room of `spare`. The keys of other groups are in `foreign`.
 Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches,
-                TimeSpan now = {}, Buffer spare = {});
+                TimeSpan now = {}, Buffer spare = {}, const Values* foreign = nullptr);
 // For a kEraseRange in a range with these bounds.
 Effect EvaluateClear(const Operation& step, const Bounds& range);
 

@@ -44,6 +44,22 @@ void Values::Entry::SetSize(std::optional<size_t> size, UnixMs deadline) {
   bytes_.clear();
 }
 
+bool Values::Entry::SetExcerpt(const std::optional<Excerpt>& excerpt) {
+  SetSize(std::nullopt);
+  if (!excerpt) return true;
+  SetSize(excerpt->size, excerpt->deadline);
+  offset_ = excerpt->offset;
+  bytes_ = excerpt->bytes;
+  const auto has = [&](wire::Extent part) {
+    return part.size == 0 ||
+           (offset_ <= part.offset && part.offset + part.size <= offset_ + bytes_.size());
+  };
+  return *size_ <= kValueSizeMax && (!whole_ || has({0, *size_})) &&
+         std::ranges::all_of(parts_, [&](const auto& part) {
+           return has(wire::PartOf(part.first, part.second, *size_));
+         });
+}
+
 std::optional<Excerpt> Values::Entry::Get() const {
   return size_ ? std::optional(Excerpt{*size_, offset_, bytes_, deadline_}) : std::nullopt;
 }
@@ -55,13 +71,12 @@ void Values::Want(std::span<const Operation> steps, bool has_deadlines) {
   }
 }
 
-void Values::Sort() {
-  if (entries_.size() < 2) return;
-  if (!std::ranges::is_sorted(entries_, {}, &Entry::key_)) {
-    std::ranges::sort(entries_, {}, &Entry::key_);
-  }
-  Entry* kept = entries_.begin();
-  for (Entry& entry : entries().subspan(1)) {
+void Values::SortFrom(size_t first) {
+  const std::span<Entry> rest = entries().subspan(first);
+  if (rest.size() < 2) return;
+  if (!std::ranges::is_sorted(rest, {}, &Entry::key_)) std::ranges::sort(rest, {}, &Entry::key_);
+  Entry* kept = rest.data();
+  for (Entry& entry : rest.subspan(1)) {
     if (entry.key_ == kept->key_) {
       kept->only_erased_ &= entry.only_erased_;
       kept->whole_ |= entry.whole_ || kept->parts_.size() > kPartCountMax;

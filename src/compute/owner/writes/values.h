@@ -40,8 +40,16 @@ class Values {
     // Keeps no more of the value than is needed.
     void Set(Value value, UnixMs deadline = 0);
     void SetSize(std::optional<size_t> size, UnixMs deadline = 0);
+    // False if it lacks some of what is needed.
+    [[nodiscard]] bool SetExcerpt(const std::optional<Excerpt>& excerpt);
     // Nothing if the key is absent.
     std::optional<Excerpt> Get() const;
+
+    // For a key of another group, as in wire::Vote.
+    struct {
+      uint64_t watch = 0;
+      bool is_shared = false;
+    } foreign;
 
    private:
     friend class Values;
@@ -63,13 +71,21 @@ class Values {
   // Adds the keys that the steps must read. Sort() must follow the last call.
   // A watch must read too if its key may have a deadline.
   void Want(std::span<const Operation> steps, bool has_deadlines = false);
+  void Reserve(size_t count) { entries_.reserve(count); }
   void Clear() { entries_.clear(); }
+  // They must be read again.
+  void Forget() {
+    for (Entry& entry : entries_) entry.known_ = false;
+  }
   // Leaves one entry for each key.
-  void Sort();
+  void Sort() { SortFrom(0); }
+  // The same, where the first so many are sorted and have lower keys than the rest.
+  void SortFrom(size_t first);
 
   Entry* Find(std::string_view key);
   const Entry* Find(std::string_view key) const { return const_cast<Values*>(this)->Find(key); }
   std::span<Entry> entries() { return {entries_.data(), entries_.size()}; }
+  std::span<const Entry> entries() const { return {entries_.data(), entries_.size()}; }
 
  private:
   absl::InlinedVector<Entry, 1> entries_;

@@ -20,20 +20,23 @@ Watches::Watches(WatchTable& table, uint64_t seed, RangeId range, Position start
 
 uint64_t Watches::Begin(std::string_view key, UnixMs deadline) {
   used_ = true;
-  const uint64_t hash = Hash(key, seed_);
-  const WatchTable::Watch old = Find(hash);
-  uint64_t id = old.deadline == deadline ? old.id : 0;  // Or else the key has expired.
+  uint64_t id = IdOf(key, deadline);
   while (id == 0) id = seed_ + ++table_.id_count_;
   if (table_.newer_.size() >= WatchTable::kKeyCountKept) {
     std::swap(table_.newer_, table_.older_);
     table_.newer_.clear();
   }
-  table_.newer_[hash] = {id, deadline};
+  table_.newer_[Hash(key, seed_)] = {id, deadline};
   return id;
 }
 
 bool Watches::IsUnchanged(std::string_view key, uint64_t id) const {
   return id != 0 && Find(Hash(key, seed_)).id == id;
+}
+
+uint64_t Watches::IdOf(std::string_view key, UnixMs deadline) const {
+  const WatchTable::Watch watch = Find(Hash(key, seed_));
+  return watch.deadline == deadline ? watch.id : 0;  // Or else the key has expired.
 }
 
 UnixMs Watches::DeadlineOf(std::string_view key) const { return Find(Hash(key, seed_)).deadline; }

@@ -49,6 +49,8 @@ class Watches {
   uint64_t Begin(std::string_view key, UnixMs deadline = 0);
   // It knows of writes only, so the caller must judge the deadline too.
   bool IsUnchanged(std::string_view key, uint64_t id) const;
+  // The id of a key whose value has that deadline, or 0 if it has none.
+  uint64_t IdOf(std::string_view key, UnixMs deadline) const;
   UnixMs DeadlineOf(std::string_view key) const;
   void OnWrite(std::string_view key) {
     if (used_) Forget(key);

@@ -5,7 +5,10 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "compute/owner/replication/absentees.h"
+#include "compute/owner/secondary/shown.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/secondary_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -47,13 +50,14 @@ Counter logged("weir_owner_writes_total", "Writes appended to a log");
 Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
 Counter late("weir_owner_writes_past_deadline_total",
              "Write attempts turned down because they may have come too late");
+Counter failed_guards("weir_owner_failed_guards_total", "Transactions that a check has ended");
 Counter refusals_logged("weir_owner_refusals_logged_total",
                         "Writes in doubt that were refused for good");
 
 size_t CostOf(const Attempt& write) { return 256 + write.operations.size(); }
 
 bool MayLogUnforeseen(const Attempt& write) {
-  return write.puts() && std::ranges::any_of(write.steps, [](const Operation& step) {
+  return write.puts() && std::ranges::any_of(write.all_steps(), [](const Operation& step) {
            return wire::Modifies(step) && !wire::AddsInteger(step);
          });
 }
@@ -74,16 +78,17 @@ uint64_t GroupNameOf(const Attempt& write) {
 }
 
 // No operations stand for a refusal.
-bool HasRoomToRemember(const log::RetryTable& retries, const Attempt& write,
+bool HasRoomToRemember(const log::RangeState& state, const Attempt& write,
                        std::span<const Operation> operations) {
-  if (retries.bytes() <= kRetryBytesMaxForValues) return true;
+  if (state.tables_size() <= kRetryBytesMaxForValues) return true;
   const bool returns_values =
       std::ranges::any_of(operations, wire::ReportsBytes) ||
       std::ranges::count_if(operations, wire::ReportsNumber) > kPlainNumberCount;
   const size_t write_bytes_max = returns_values ? kRetryBytesMaxForValues : kRetryBytesMax;
   const size_t bytes_max = operations.empty() ? kRetryBytesMaxForRefusals : write_bytes_max;
-  return retries.bytes() <= bytes_max ||
-         retries.BytesWithFloor(write.client, write.floor()) <= bytes_max;
+  const size_t freed =
+      state.retries.bytes() - state.retries.BytesWithFloor(write.client, write.floor());
+  return state.tables_size() - freed <= bytes_max;
 }
 
 }  // namespace
@@ -101,9 +106,20 @@ Writes::Writes(Lane& lane, Shared& shared, Replicator& log, RangeTime& time,
       keys_(lane, log.range().id, log.state().history.terms.back().start),
       horizon_(lane.loop, log, lane.options.old_retries_size_max) {
   CountResults();
+  for (const log::IntentId id : log.state().intents.ids()) {
+    locks_.OnOpened(log.state().intents.At(id));
+    inquirer_.OnOpened();
+  }
+}
+
+Writes::~Writes() {
+  shared_.intake.Drop(this);
+  coordinator_.Stop();
+  lane_.waiting_bytes -= waiting_bytes_;
 }
 
 void Writes::Submit(Attempt& write) {
+  if (write.role == Attempt::Role::kFinish) return Queue(write);
   if (AnswerIfLogged(write)) return;
   if (write.withdrawn) return LogRefusal(write);
   if (RefuseIfLate(write)) return;
@@ -141,11 +157,14 @@ std::span<const log::Mutation> Writes::MutationsOf(const Attempt& write) {
 }
 
 bool Writes::NeedsClocks(const Attempt& write) const {
-  return time_.has_deadlines() || write.sets_deadlines();
+  return write.role == Attempt::Role::kWrite && (time_.has_deadlines() || write.sets_deadlines() ||
+                                                 (write.across && write.across->has_deadlines()));
 }
 
 void Writes::OnProgress() {
   keys_.OnCommit(log_.commit());
+  locks_.OnCommit(log_.commit());
+  coordinator_.OnProgress();
   if (const std::optional<Instant> newest = uncommitted_.Release(log_.commit()))
     admission_.OnCommit(lane_.loop.now() - *newest);
   CountResults();
@@ -160,6 +179,7 @@ void Writes::Abort() {
   horizon_.Stop();
   uncommitted_.GiveUpAll();
   admission_.Abort();
+  shared_.intake.Drop(this);
   due_groups_.clear();
   while (!paced_groups_.empty()) paced_groups_.Pop();
   // In an order that the simulator can repeat.
@@ -170,27 +190,40 @@ void Writes::Abort() {
     for (const Kept& write : group->queue.items().subspan(group->decided_count))
       lane_.replies.Fail(write->to, Code::kRetry);
   }
-  groups_.clear();
+  // Their transactions give up their intents as they end.
+  for (const Group* group : groups) groups_.erase(uint64_t{group->name});
+  for (const Kept& write : siding_.Clear()) lane_.replies.Fail(write->to, Code::kRetry);
+  coordinator_.Stop();
+  inquirer_.Stop();
+  locks_.GiveUpWaiters();
 }
 
 bool Writes::HasRoomToWait(const Attempt& write) {
   const size_t share = lane_.options.shares.waiting_writes;
-  if (waiting_bytes_ >= (lane_.waiting_bytes >= share ? kWaitingBytesMin : share / 2)) {
+  // Those that wait may need a Finish.
+  if (waiting_bytes_ >= (lane_.waiting_bytes >= share ? kWaitingBytesMin : share / 2) &&
+      write.role != Attempt::Role::kFinish) {
     Refuse(write.to, Refusal::kQueue);
     return false;
   }
+  BeginWait(write);
+  return true;
+}
+
+void Writes::BeginWait(const Attempt& write) {
   waiting_bytes_ += CostOf(write);
   lane_.waiting_bytes += CostOf(write);
-  return true;
 }
 
 void Writes::EndWait(const Attempt& write) {
   WEIR_CHECK(waiting_bytes_ >= CostOf(write));
   waiting_bytes_ -= CostOf(write);
   lane_.waiting_bytes -= CostOf(write);
+  if (write.tag != 0) siding_.OnEnded(write.tag);
 }
 
 bool Writes::AnswerIfLogged(const Attempt& write) {
+  if (write.role != Attempt::Role::kWrite) return false;
   const auto outcomes = log_.retries().Find(write.client, write.number);
   if (!outcomes) return false;
   repeated.Add();
@@ -210,15 +243,30 @@ bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
       write.is_in_bounds || log_.range().bounds.Contains(write.steps.front().key);
   if (!is_in_bounds || log_.state().sealed != 0) {
     lane_.replies.Fail(write.to, Code::kRetry, "the range was split or joined");
+  } else if (write.role == Attempt::Role::kFinish) {
+    return false;
   } else if (const uint64_t floor = retries.FloorOf(write.client); write.number < floor) {
-    // A client that only passed a floor which trails by far would soon be below it again.
-    const Fixed64 next_floor = std::max(floor, horizon_.HighestByClock());
+    // The client goes on one lag above this, which is the owner's time if that passes the floor.
+    const Fixed64 next_floor = floor <= lane_.loop.WallTime() ? horizon_.HighestByClock() : floor;
     lane_.replies.Fail(write.to, Code::kStaleNumber, Encoded(next_floor));
   } else if (AwaitsPredecessor(write)) {
     lane_.replies.Fail(write.to, Code::kOutOfOrder);
-  } else if (!HasRoomToRemember(retries, write, as_refusal ? write.steps.first(0) : write.steps)) {
-    const bool settles = write.in_doubt && HasRoomToRemember(retries, write, {});
+  } else if (!HasRoomToRemember(log_.state(), write,
+                                as_refusal ? write.steps.first(0) : write.all_steps())) {
+    const bool settles = write.in_doubt && HasRoomToRemember(log_.state(), write, {});
     settles ? LogRefusal(write) : Refuse(write.to, Refusal::kRetries);
+  } else {
+    return log_.state().secondary.read_only() && !as_refusal && RefuseIfReadOnly(write);
+  }
+  return true;
+}
+
+bool Writes::RefuseIfReadOnly(const Attempt& write) {
+  // The parts of one that only reads could be of two points.
+  if (write.writes() || (write.is_linked() && log_.state().secondary.follows())) {
+    Fail(write, Code::kDenied, wire::kReadOnly);
+  } else if (ShownPosition(log_) == kHidden) {
+    lane_.replies.Fail(write.to, Code::kRetry, kWhyHidden);
   } else {
     return false;
   }
@@ -230,7 +278,10 @@ bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
 bool Writes::RefuseIfLate(const Attempt& write) {
   using enum KeyUses::Range::Verdict;
   const KeyUses::Range::Verdict verdict = uses_.Judge(write.place);
-  if (verdict == kMayBeLogged) return false;
+  if (verdict == kMayBeLogged &&
+      !(write.across && KeyUses::Range::IsOvertakenBy(write.place, write.across->last_use()))) {
+    return false;
+  }
   late.Add();
   if (verdict == kOtherClock) {
     lane_.replies.Fail(write.to, Code::kRetry, "the write's deadline is not by its owner's clock");
@@ -245,7 +296,14 @@ void Writes::Admit(Attempt& write) {
   const auto is_plain = [this](const Operation& step) {
     return wire::IsBlind(step) && !(wire::SetsDeadline(step) && time_.IsNeededFor(step));
   };
-  if (write.long_write || !std::ranges::all_of(write.steps, is_plain)) return Queue(write);
+  if (write.is_linked()) {
+    if (!RefuseIfBelowLevel(write)) write.across ? AdmitAcross(write) : Queue(write);
+    return;
+  }
+  if (write.long_write || !std::ranges::all_of(write.steps, is_plain) ||
+      (!(locks_.empty() && siding_.empty()) && MeetsTransaction(write))) {
+    return Queue(write);
+  }
   if (!groups_.empty()) {
     const auto group = groups_.find(GroupNameOf(write));
     if (group != groups_.end() && !MayPass(*group->second, write)) return Queue(write);
@@ -265,19 +323,38 @@ bool Writes::MayPass(Group& group, const Attempt& write) {
 
 void Writes::Queue(Attempt& write) {
   if (!HasRoomToWait(write)) return;
-  const auto [named, is_new] = groups_.try_emplace(GroupNameOf(write));
+  const bool follows = !siding_.empty() && siding_.HoldsPredecessorOf(write);
+  follows ? siding_.AddFollower(Keep(write)) : Enqueue(Keep(write));
+}
+
+void Writes::Enqueue(Kept kept) {
+  const auto [named, is_new] = groups_.try_emplace(GroupNameOf(*kept));
   if (is_new) {
     named->second = shared_.groups.Make(*this, named->first);
-    named->second->first_key = KeySlots::KeyOf(write.hash);
-    named->second->first_place = write.place.get();
+    named->second->first_key = KeySlots::KeyOf(kept->hash);
+    named->second->first_place = kept->place.get();
     due_groups_.push_back(named->second.get());
     turn_end_.Schedule();
   }
-  Kept kept = Keep(write);
   kept->queued = lane_.clocks.Now();
   if (NeedsClocks(*kept) && std::exchange(asked_since_, kept->queued) != kept->queued)
     time_.clocks().AskSince(kept->queued);
+  if (named->second->stage != Stage::kDue) ReadAhead(*named->second, *kept);
   named->second->queue.Push(std::move(kept));
+}
+
+void Writes::ReadAhead(Group& group, const Attempt& write) {
+  const Operation& step = write.steps.front();
+  const bool is_in_next_batch = group.queue.size() - group.batch_size < kBatchKeyCountWanted;
+  if (write.steps.size() > 1 || !wire::ReadsKey(step) || Values::Entry(step).needs_bytes() ||
+      !is_in_next_batch || !log_.serving() || group.values().Find(step.key) != nullptr ||
+      keys_.recent_keys().MayHaveChanged(write.hash, log_.commit())) {
+    return;
+  }
+  if (auto done = group.reads_ahead.Add(step.key, log_.commit())) {
+    keys_.recent_keys().Watch();
+    LookUp(write.first_key(), /*presence_only=*/true, std::move(done));
+  }
 }
 
 void Writes::TurnAway(const Attempt& write, Code code, Refusal why) {
@@ -320,9 +397,9 @@ void Writes::CheckMayLand(const Attempt& write, std::string_view key) const {
 void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
                  std::string_view outcomes, KeyStates::Reading* reading) {
   if (!mutations.empty()) CheckMayLand(write, mutations.front().key);
-  log_.AppendWrite({write.client, write.number, write.floor_distance, outcomes,
-                    static_cast<uint32_t>(mutations.size())},
-                   mutations);
+  const log::Entry entry{.write = {write.client, write.number, write.floor_distance, outcomes,
+                                   static_cast<uint32_t>(mutations.size())}};
+  write.is_linked() ? LogLinked(write, entry, mutations) : log_.AppendEntry(entry, mutations);
   keys_.OnLogged(mutations, write.first_key(), log_.appended(), reading);
   for (const log::Mutation& mutation : mutations) {
     if (mutation.deadline != 0) time_.OnDeadlineLogged(mutation.deadline);
@@ -331,10 +408,9 @@ void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
   if (write.place != nullptr && (!mutations.empty() || write.insists))
     uses_.OnLogged(std::move(write.place), log_.appended());
   write.place = nullptr;
-  if (outcomes.size() > Quota::kSmallSize) {
-    lane_.on_large_outcomes(log_.range().id, log_.retries().bytes());
-  }
-  logged.Add();
+  if (outcomes.size() > Quota::kSmallSize || (write.is_linked() && write.size > Quota::kSmallSize))
+    lane_.on_large_outcomes(log_.range().id, log_.state().tables_size());
+  if (write.role == Attempt::Role::kWrite) logged.Add();
   admission_.OnLogged(write.party, write.size);
   Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
@@ -363,11 +439,13 @@ void Writes::Acknowledge(Item to, std::string_view outcomes) {
 void Writes::Refuse(Item to, Refusal why) {
   CountRefusal(why);
   ++lane_.totals.refused_writes;
-  lane_.replies.Fail(to, Code::kBusy, WordsOf(why));
+  if (why == Refusal::kLane) return lane_.replies.Fail(to, Code::kOverloaded);
+  if (why != Refusal::kQuorum) return lane_.replies.Fail(to, Code::kBusy, WordsOf(why));
+  lane_.replies.Fail(to, Code::kBusy, NamingAbsentees(WordsOf(why), log_));
 }
 
 void Writes::CountResults() {
-  results_memory_ = {lane_.results_memory, log_.retries().bytes()};
+  results_memory_ = {lane_.results_memory, log_.state().tables_size()};
   horizon_.Watch();
 }
 
@@ -378,8 +456,8 @@ bool Writes::HasRoomForResult(const Attempt& write, size_t size) const {
   return retries.BytesWithFloor(write.client, write.floor()) + size <= retries.bytes();
 }
 
-bool Writes::HasWaitedTooLong(const Attempt& write) const {
-  return lane_.loop.now() - lane_.replies.ArrivalOf(write.to) >= kQueuePatience;
+Duration Writes::PatienceLeft(const Attempt& write) const {
+  return lane_.replies.ArrivalOf(write.to) + kQueuePatience - lane_.loop.now();
 }
 
 void Writes::Group::Foresee(const void* group) {
@@ -430,6 +508,7 @@ void Writes::BeginBatch(Group& batch) {
 void Writes::RefuseBatch(Group& batch, size_t size) {
   batch.batch_size = static_cast<uint32_t>(size);
   batch.failure = Code::kBusy;
+  if (batch.queue.front()->tag != 0) batch.why = Refusal::kLocked;
   Resume(batch, Stage::kAwaitsCommit);
 }
 
@@ -473,6 +552,7 @@ void Writes::StartReads(Group& batch) {
   const std::span<Values::Entry> entries = batch.values().entries();
   // The extra one keeps the batch open, should a read fail at once.
   ++batch.reads_pending;
+  const bool is_first = batch.reads_started == 0;
   while (batch.failure == Code::kOk && !batch.reading.spoiled() &&
          batch.reads_started < entries.size() && batch.reads_pending <= kPendingReadCountMax) {
     Values::Entry& entry = entries[batch.reads_started++];
@@ -485,16 +565,23 @@ void Writes::StartReads(Group& batch) {
       const bool is_disputed = result.code == Code::kDamaged && entry.only_erased();
       is_disputed ? writes.ReadPresence(batch, entry) : writes.OnRead(batch, entry, result);
     };
-    const uint64_t hash = batch.queue.front()->first_key().HashOf(entry.key());
-    lookups_.Start(log_,
-                   {.key = entry.key(),
-                    .presence_only = !entry.needs_bytes(),
-                    .slack = SlackOf(hash),
-                    .for_write = true},
-                   Reads<wire::Lookup>::Confirm::kNo, on_read, /*session=*/0,
-                   {&batch, Group::Foresee});
+    const HashedKey key{entry.key(), batch.queue.front()->first_key().HashOf(entry.key())};
+    if (entry.needs_bytes() || !batch.reads_ahead.HandOver(key, keys_.recent_keys(), on_read))
+      LookUp(key, /*presence_only=*/!entry.needs_bytes(), on_read, {&batch, Group::Foresee});
   }
+  if (is_first) batch.reads_ahead.Clear();
   if (--batch.reads_pending == 0) Resume(batch, Stage::kReading);
+}
+
+void Writes::LookUp(const HashedKey& key, bool presence_only, Reads<wire::Lookup>::Done done,
+                    Reads<wire::Lookup>::Subject subject) {
+  lookups_.Start(log_,
+                 {.point = {.at = PinnedPosition(log_)},
+                  .key = key.key,
+                  .presence_only = presence_only,
+                  .slack = SlackOf(key.hash),
+                  .for_write = true},
+                 Reads<wire::Lookup>::Confirm::kNo, std::move(done), /*session=*/0, subject);
 }
 
 void Writes::OnRead(Group& batch, Values::Entry& entry, const Reads<wire::Lookup>::Result& result) {
@@ -544,6 +631,8 @@ void Writes::Resume(Group& batch, Stage from) {
       Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
     } else if (batch.failure != Code::kOk) {
       TurnAway(write, batch.failure, batch.why);
+    } else if (!siding_.empty() && siding_.KnowsPredecessorOf(write) && AwaitsPredecessor(write)) {
+      if (Kept follower = TakeAside(batch)) siding_.AddFollower(std::move(follower));
     } else if (!RefuseIfOutOfPlace(write) && !RefuseIfLate(write)) {
       batch.Move(Stage::kDeciding, Decide(batch));
       if (batch.stage != Stage::kDeciding) return;
@@ -574,6 +663,9 @@ void Writes::EndBatch(Group& batch) {
 
 Writes::Stage Writes::Decide(Group& batch) {
   KeptAttempt& write = batch.undecided();
+  if (write.is_linked() || !locks_.empty()) {
+    if (const std::optional<Stage> next = HeedTransactions(batch)) return *next;
+  }
   const auto turn_away = [&](Refusal why) {
     TurnAway(write, Code::kBusy, why);
     return Stage::kDeciding;
@@ -585,7 +677,7 @@ Writes::Stage Writes::Decide(Group& batch) {
     AwaitClocks(batch, write.queued);
     return Stage::kAwaitsClocks;
   }
-  if (NamesDeadlineBetween(write.steps, clocks->latest, logged_time))
+  if (NamesDeadlineBetween(write.all_steps(), clocks->latest, logged_time))
     return turn_away(Refusal::kClocks);
   const TimeSpan now = time_.At(*clocks);
   LongWrite* const delegated =
@@ -608,7 +700,19 @@ Writes::Stage Writes::Decide(Group& batch) {
   if (clears) return LogIfRoom(batch, EvaluateClear(write.steps.front(), log_.range().bounds), now);
   if (delegated != nullptr) return LogIfRoom(batch, *delegated->effect, now);
   Effect effect =
-      Evaluate(write.steps, batch.values(), keys_.watches(), now, std::move(shared_.outcomes));
+      Evaluate(write.all_steps(), batch.values(), keys_.watches(), now, std::move(shared_.outcomes),
+               write.across ? &write.across->values() : nullptr);
+  if (write.across && write.across->ClocksClash(effect, *clocks, logged_time))
+    return turn_away(Refusal::kClocks);
+  if (write.across && !coordinator_.PutDeliveries(*write.across, effect, now, shared_.bodies)) {
+    Fail(write, Code::kTooLarge, Coordinator::kDeliveriesTooLarge);
+    return Stage::kDeciding;
+  }
+  return LogAndReuse(batch, std::move(effect), now);
+}
+
+// The next write has the room of its outcomes.
+Writes::Stage Writes::LogAndReuse(Group& batch, Effect&& effect, TimeSpan now) {
   const Stage next = LogIfRoom(batch, effect, now);
   if (effect.outcomes.capacity() <= Quota::kSmallSize)
     shared_.outcomes = std::move(effect.outcomes);
@@ -646,7 +750,8 @@ Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return Stage::kDeciding;
   }
-  write.size = Replicator::SizeOf(effect.mutations, effect.outcomes.view());
+  write.size = Replicator::SizeOf(effect.mutations, effect.outcomes.view()) +
+               (write.is_linked() ? kVarintSizeMax + shared_.bodies.size() : 0);
   auto applicant = admission_.ApplicantOf(write.party, write.size, write.puts());
   applicant.decided = true;
   if (!admission_.Passes(applicant)) {
@@ -666,6 +771,10 @@ Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now
     keys_.KeepSums(write.steps, batch.reading);
   }
   CountResults();
+  if (effect.failure == wire::Failure::kCheck) {
+    failed_guards.Add();
+    ++lane_.totals.failed_guards.value;
+  }
   if (MayLogUnforeseen(write)) CountUnforeseen(write.size - std::min(write.size, CostOf(write)));
   return Stage::kDeciding;
 }

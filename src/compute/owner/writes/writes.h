@@ -12,12 +12,15 @@
 #include "compute/owner/reads/reads.h"
 #include "compute/owner/refusals.h"
 #include "compute/owner/scrub/agreement_check.h"
+#include "compute/owner/transactions/inquirer.h"
 #include "compute/owner/writes/acknowledgments.h"
 #include "compute/owner/writes/admission.h"
 #include "compute/owner/writes/attempt.h"
 #include "compute/owner/writes/clear_limit.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/key_states.h"
+#include "compute/owner/writes/reads_ahead.h"
+#include "compute/owner/writes/siding.h"
 #include "compute/owner/writes/transaction.h"
 
 namespace weir::owner {
@@ -31,22 +34,31 @@ namespace weir::owner {
 // that sets a time to live blocks its group likewise, until the replicas have told the time.
 //
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
-class Writes {
+//
+// A transaction across groups takes this path once at its home, and twice in each other group: as a
+// Prepare, and as a Finish. Whatever must wait for a lock or a vote does so on the Siding.
+class Writes final : Siding::Host {
   struct Group;
 
  public:
   // What those of one lane share.
   struct Shared {
+    explicit Shared(Lane& lane)
+        : messenger(lane.loop, lane.options.lane_id.address), intake(lane.loop) {}
+
+    Messenger messenger;
     Pool<KeptAttempt> attempts;
+    Intake intake;
     Pool<Group> groups;
     // Of the write that is being logged.
     std::vector<log::Mutation> mutations;
     Buffer outcomes;
+    Buffer bodies;  // As in log::Entry.
   };
 
   Writes(Lane& lane, Shared& shared, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups,
          KeyUses::Range& uses);
-  ~Writes() { lane_.waiting_bytes -= waiting_bytes_; }
+  ~Writes();
 
   // It may take what the attempt owns.
   void Submit(Attempt& write);
@@ -55,7 +67,11 @@ class Writes {
   // Answers all that is waiting, and the range's lookups, as it is lost.
   void Abort();
 
+  std::vector<wire::StuckTransaction> StuckTransactions() const;
+  Locks& locks() { return locks_; }
+  Coordinator& coordinator() { return coordinator_; }
   KeyStates& keys() { return keys_; }
+  Admission& admission() { return admission_; }
   // For a lookup of the key with that hash: see wire::Lookup.
   uint64_t SlackOf(uint64_t hash) {
     return std::min(keys_.recent_keys().Slack(hash, log_.commit()), time_.slack());
@@ -106,11 +122,13 @@ class Writes {
     Values shared_values;
     KeyStates::Reading reading;
     Quota::Charge value_memory;
+    ReadsAhead reads_ahead;  // For the next batch.
   };
 
   Kept Keep(Attempt& write) { return shared_.attempts.Make(std::move(write)); }
   bool AnswerIfLogged(const Attempt& write);
   bool RefuseIfOutOfPlace(const Attempt& write, bool as_refusal = false);
+  bool RefuseIfReadOnly(const Attempt& write);
   bool RefuseIfLate(const Attempt& write);
   Admission::Applicant ApplicantFor(Attempt& write);
   std::span<const log::Mutation> MutationsOf(const Attempt& write);
@@ -120,6 +138,8 @@ class Writes {
   bool MayPass(Group& group, const Attempt& write);
   bool AwaitsPredecessor(const Attempt& write) const;
   void Queue(Attempt& write);
+  void Enqueue(Kept kept) override;
+  void ReadAhead(Group& group, const Attempt& write);
   void TurnAway(const Attempt& write, rpc::Code code, Refusal why);
   void Fail(const Attempt& write, rpc::Code code, std::string_view detail);
   void LogRefusal(const Attempt& write);
@@ -132,6 +152,7 @@ class Writes {
   void CountResults();
   bool HasRoomForResult(const Attempt& write, size_t size) const;
   bool HasRoomToWait(const Attempt& write);
+  void BeginWait(const Attempt& write);
   void EndWait(const Attempt& write);
 
   template <class Visit>
@@ -142,6 +163,8 @@ class Writes {
   bool MayReadAtOnce(Group& batch);
   void RefuseBatch(Group& batch, size_t size);
   void StartReads(Group& batch);
+  void LookUp(const HashedKey& key, bool presence_only, Reads<wire::Lookup>::Done done,
+              Reads<wire::Lookup>::Subject subject = {});
   void OnRead(Group& batch, Values::Entry& entry, const Reads<wire::Lookup>::Result& result);
   void ReadPresence(Group& batch, Values::Entry& entry);
   // Decides the batch's writes, from the stage in which it has waited.
@@ -150,9 +173,28 @@ class Writes {
   Stage Decide(Group& batch);
   void AwaitClocks(Group& batch, Moment since);
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);
+  Stage LogAndReuse(Group& batch, Effect&& effect, TimeSpan now);
   void EndBatch(Group& batch);
-  bool HasWaitedTooLong(const Attempt& write) const;
+  bool HasWaitedTooLong(const Attempt& write) const override { return PatienceLeft(write) <= 0ns; }
+  Duration PatienceLeft(const Attempt& write) const;
   void CountUnforeseen(size_t size);
+
+  // In transactions/stages.cc.
+  void OnLockWait();
+  bool MeetsTransaction(const Attempt& write) const;
+  bool RefuseIfBelowLevel(const Attempt& write);
+  void AdmitAcross(Attempt& write);
+  void OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict verdict);
+  void BeginAcross(Attempt& write);
+  bool AwaitsVotes(const Attempt& write) const override;
+  // Of the first undecided write. Null if it has been refused instead.
+  Kept TakeAside(Group& batch);
+  Demand DemandOf(Attempt& write, const Values& values) const;
+  // Nothing if the write may go on to be evaluated.
+  std::optional<Stage> HeedTransactions(Group& batch);
+  Stage Open(Group& batch, const Demand& demand);
+  Stage Close(Group& batch);
+  void LogLinked(const Attempt& write, log::Entry entry, std::span<const log::Mutation> mutations);
 
   Lane& lane_;
   Shared& shared_;
@@ -160,6 +202,11 @@ class Writes {
   RangeTime& time_;
   Reads<wire::Lookup>& lookups_;
   KeyUses::Range& uses_;
+  Coordinator coordinator_{lane_, shared_.messenger, log_,
+                           [this](uint64_t tag) { siding_.Wake(tag); }};
+  Locks locks_{lane_.loop, [this] { OnLockWait(); }};
+  Inquirer inquirer_{lane_.loop, shared_.messenger, log_.state(), locks_};
+  Siding siding_{lane_.loop, *this};
   Admission admission_;
   Acknowledgments uncommitted_;
   KeyStates keys_;

@@ -1,6 +1,6 @@
 #include "memory/replica/feed/changes.h"
 
-#include "protocol/log/write_coder.h"
+#include "protocol/log/entries.h"
 
 namespace weir::replica {
 namespace {
@@ -44,7 +44,7 @@ class ChangeFinder {
       return Step::kStop;
     }
     Step step = Step::kGoOn;
-    if (record.kind() == log::Kind::kWrites) step = VisitWrites(record.body());
+    if (log::HoldsEntries(record.kind())) step = VisitEntries(record);
     if (record.kind() == log::Kind::kClear) step = VisitClear(record.body());
     if (record.kind() == log::Kind::kTime) step = VisitTime(record.body());
     if (step != Step::kGoOn) return step;
@@ -59,6 +59,11 @@ class ChangeFinder {
     return count_ >= read_.count_wanted || found_.entries.size() >= read_.size_wanted;
   }
 
+  // A write's number follows its client's clock.
+  int64_t TimeOf(const log::Write& write) const {
+    return read_.wants_times.value ? static_cast<int64_t>(write.number / (1ms / 1ns)) : 0;
+  }
+
   void Add(const Change& change, bool is_first = true) {
     wire::FeedEntry entry{change, is_first, position() - read_.from.position,
                           found_.next.write_count};
@@ -67,34 +72,58 @@ class ChangeFinder {
     ++count_;
   }
 
-  Step VisitWrites(std::string_view body) {
-    log::WriteCoder coder;
+  Step VisitEntries(const log::Record& record) {
+    log::EntryCoder coder(record.kind());
     uint32_t& had_count = found_.next.write_count;
-    Reader reader(body);
+    Reader reader(record.body());
     for (uint32_t index = 0; !reader.done(); had_count = std::max(had_count, ++index)) {
       if (full()) return Step::kStop;
-      log::Write write;
-      if (!coder.Get(reader, write)) return Step::kMalformed;
+      log::Entry entry;
+      if (!coder.Get(reader, entry)) return Step::kMalformed;
+      const bool may_stop =
+          read_.passes_links.value != true && entry.is_linked() && index >= had_count;
+      if (may_stop && LocksKeys(entry)) return StopAtLink();
       bool is_first = true;
-      for (uint32_t i = 0; i < write.mutation_count; ++i) {
+      for (uint32_t i = 0; i < entry.write.mutation_count; ++i) {
         log::Mutation mutation;
         if (!reader(mutation)) return Step::kMalformed;
         if (index < had_count || !read_.interval.Contains(mutation.key)) continue;
+        if (may_stop) return StopAtLink();
         Add({.kind = mutation.value ? Change::Kind::kPut : Change::Kind::kErase,
              .key = mutation.key,
              .value = mutation.value.value_or(""),
-             .expires_at_ms = static_cast<int64_t>(mutation.deadline)},
+             .expires_at_ms = static_cast<int64_t>(mutation.deadline),
+             .written_at_ms = TimeOf(entry.write)},
             std::exchange(is_first, false));
       }
     }
     return Step::kGoOn;
   }
 
+  // The transaction may be acknowledged before its changes are here, so later writes may come
+  // first.
+  bool LocksKeys(const log::Entry& entry) const {
+    log::Intent intent;
+    return entry.kind == log::Entry::Kind::kOpen && Decode(entry.bodies, intent) &&
+           std::ranges::any_of(intent.locks, [this](const log::Lock& lock) {
+             return lock.mode != log::Lock::Mode::kRead && read_.interval.Contains(lock.key);
+           });
+  }
+
+  Step StopAtLink() {
+    found_.at_link = true;
+    return Step::kStop;
+  }
+
   Step VisitClear(std::string_view body) {
     log::Clear clear;
     if (!Decode(body, clear)) return Step::kMalformed;
     const Bounds keys = clear.keys.Intersect(read_.interval);
-    if (!keys.empty()) Add({.kind = Change::Kind::kEraseRange, .key = keys.start, .end = keys.end});
+    if (keys.empty()) return Step::kGoOn;
+    Add({.kind = Change::Kind::kEraseRange,
+         .key = keys.start,
+         .end = keys.end,
+         .written_at_ms = TimeOf(clear.write)});
     return Step::kGoOn;
   }
 

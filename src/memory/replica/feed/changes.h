@@ -11,7 +11,7 @@ namespace weir::replica {
 // What some records of a stream mean for one reader.
 struct Changes {
   wire::ReadFeed::Reply reply() const {
-    return {entries.view(), next, split_stream, split_key, /*at_end=*/false, checksum};
+    return {entries.view(), next, split_stream, split_key, /*at_end=*/false, checksum, {at_link}};
   }
 
   Buffer entries;
@@ -19,6 +19,7 @@ struct Changes {
   log::StreamId split_stream = 0;
   std::string split_key;
   uint64_t checksum = 0;
+  bool at_link = false;
 };
 
 // Each run starts with a record, and the first not after the reader's place. Only the last may end

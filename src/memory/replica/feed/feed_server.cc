@@ -35,7 +35,8 @@ FeedServer::FeedServer(JobContext& context, rpc::Server& server, ReadGate& gate)
   server.Handle<wire::CopyLogFile>(serve);
   server.Handle<wire::FetchLogFile>(serve);
   server.Handle<wire::ListLogFiles>([this](rpc::ReplyTo to, const wire::ListLogFiles& request) {
-    wire::ListLogFiles::Reply page = context_.node.log_archive.List(request.after);
+    wire::ListLogFiles::Reply page =
+        context_.node.log_archive.List(request.after, request.merged.value);
     page.room.value = RoomOf(context_.node);
     server_.Reply(to, page);
   });

@@ -13,6 +13,7 @@ constexpr size_t kSpanSizeMax = 32 * kKiB;
 // A reader that returns at the last moment needs some time to reach every stream.
 constexpr uint64_t kGraceShare = 8;
 constexpr size_t kListedCountMax = 2048;
+constexpr size_t kMergedCountMax = 8192;  // A millisecond of the loop.
 constexpr size_t kGivenUpStreamCountMax = 32'768;
 
 Counter damaged_files("weir_feed_log_damaged_files_total",
@@ -227,12 +228,13 @@ absl::Status LogArchive::Purge(const Bounds& keys, const std::vector<PieceId>& e
   return result;
 }
 
-wire::ListLogFiles::Reply LogArchive::List(PieceId after) {
-  const std::lock_guard lock(mutex_);
+wire::ListLogFiles::Reply LogArchive::List(PieceId after, bool merged) {
+  const size_t count_max = merged ? kMergedCountMax : kListedCountMax;
+  std::unique_lock lock(mutex_);
   wire::ListLogFiles::Reply page{.has_unstored = !unstored_.empty()};
   std::vector<wire::LogExtent>& excused = page.excused.value;
-  for (auto it = pieces_.upper_bound(after);
-       it != pieces_.end() && page.extents.size() < kListedCountMax; ++it) {
+  for (auto it = pieces_.upper_bound(after); it != pieces_.end() && page.extents.size() < count_max;
+       ++it) {
     const auto& [id, piece] = *it;
     if (piece.phase == Phase::kStored) {
       (damaged_.contains(id) ? page.damaged.value : page.extents).push_back(piece.file);
@@ -245,6 +247,12 @@ wire::ListLogFiles::Reply LogArchive::List(PieceId after) {
   }
   // They come last, so that they include what has gone since the listing began.
   if (page.extents.empty()) std::ranges::copy(given_up_.Extents(), std::back_inserter(excused));
+  lock.unlock();
+  if (!merged) return page;
+  wire::LogCoverage coverage;
+  for (const wire::LogExtent& extent : page.extents) coverage.Add(extent);
+  // An empty page would end the listing.
+  if (coverage.stream_count() > 0) page.extents = coverage.Extents();
   return page;
 }
 

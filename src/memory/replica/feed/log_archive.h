@@ -59,7 +59,7 @@ class LogArchive {
   // written or removed, and the call must be repeated.
   absl::Status Purge(const Bounds& keys, const std::vector<PieceId>& ended);
 
-  wire::ListLogFiles::Reply List(PieceId after);
+  wire::ListLogFiles::Reply List(PieceId after, bool merged = false);
   // As in LogFile. It blocks.
   absl::StatusOr<io::SectorBuffer> ReadSectors(const LogFile& file, uint64_t first);
   // Reads about a MiB, going round all files, and returns how much. It blocks.

@@ -72,6 +72,16 @@ TEST_F(LogArchiveTest, FindsRecordsOfAnySizeInMemoryAndAfterARestart) {
   EXPECT_EQ(Read(end_), "NOT_FOUND");
 }
 
+TEST_F(LogArchiveTest, MergesAdjacentFilesIfAsked) {
+  const Position start = Put("a", "v");
+  Store();
+  Put("b", "v");
+  Store();
+  EXPECT_EQ(archive_->List(0).extents.size(), 2);
+  EXPECT_THAT(archive_->List(0, /*merged=*/true).extents,
+              testing::ElementsAre(wire::LogExtent{kStream, start, end_}));
+}
+
 TEST_F(LogArchiveTest, ExcusesWhatItWillWriteOrHasRemovedButNoFileThatItLost) {
   Put("old", "v");
   const LogFile old = Store();

@@ -1,5 +1,6 @@
 #include "memory/replica/feed/log_recorder.h"
 
+#include "common/base/check.h"
 #include "memory/replica/node.h"
 #include "protocol/wire/operations.h"
 
@@ -13,11 +14,32 @@ bool HasOutcomeWithValue(const log::Record& join) {
          log::RetryTable(retries).HighestWith(wire::OutcomesHoldValue, UINT64_MAX) != 0;
 }
 
+// A decision holds values of other groups, which a purge of those must remove too.
+void AddGroupsOfParts(const log::Record& record, Bounds& keys) {
+  log::EntryCoder coder(record.kind());
+  for (Reader reader(record.body()); !reader.done();) {
+    log::Entry entry;
+    WEIR_CHECK(coder.Get(reader, entry));
+    for (log::Mutation mutation; entry.write.mutation_count-- > 0;) WEIR_CHECK(reader(mutation));
+    if (entry.kind != log::Entry::Kind::kDecide) continue;
+    for (Reader deliveries(entry.bodies); !deliveries.done();) {
+      std::string_view bytes;
+      log::Delivery delivery;
+      WEIR_CHECK(deliveries(bytes) && Decode(bytes, delivery));
+      const std::string_view group = GroupOf(wire::FirstKeyOf(delivery.operations));
+      if (group < keys.start) keys.start = group;
+      if (!keys.end.empty() && std::string_view(keys.end).substr(0, group.size()) <= group)
+        keys.end = PrefixEnd(std::string(group));
+    }
+  }
+}
+
 }  // namespace
 
 void LogRecorder::Record(const log::Record& record, const pool::Block& block,
                          const log::RangeState& state) {
   if (stream_ != 0) archive_.Append(piece_, record.bytes(), block);
+  if (stream_ != 0 && record.kind() == log::Kind::kEntries) AddGroupsOfParts(record, keys_);
   if (record.kind() == log::Kind::kJoin) {
     if (keys_.EndsBefore(state.range.bounds.end)) keys_.end = state.range.bounds.end;
     // Splits copy retry tables, so that value may be any key's, and any purge must remove it.

@@ -25,6 +25,10 @@ constexpr double kHopelessShare = 0.2;
 constexpr double kBusyBytes = 32 * kMiB;
 constexpr double kRelaxedJournalFactor = 16;
 constexpr double kRelaxedGarbageShare = 1;
+// Any busy node has this much journal, fully from half as many writes again. It spares a small
+// store most of its flushes, and is short enough to be overwritten while a device's cache still
+// holds it.
+constexpr double kBusyJournalBytes = 256 * kMiB;
 
 constexpr Seconds kRateWindow = 250ms;
 constexpr Seconds kRateHalfLife = 4s;
@@ -59,8 +63,10 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
   const double recent = RecentWrites(usage.journal_end, now) * usage.journal_expansion;
   const double relaxed =
       std::clamp(recent / std::max(live * kHopelessShare, kBusyBytes) - 1, 0.0, 1.0);
-  const double journal = std::min(
-      std::max(at_rest, recent * std::lerp(1, kRelaxedJournalFactor, relaxed)), journal_max);
+  const double busy = std::clamp(2 * (recent / kBusyBytes - 1), 0.0, 1.0);
+  const double journal = std::min(std::max({at_rest, busy * kBusyJournalBytes,
+                                            recent * std::lerp(1, kRelaxedJournalFactor, relaxed)}),
+                                  journal_max);
   const double garbage = live * std::lerp(kGarbageShare, kRelaxedGarbageShare, relaxed);
   const double lag =
       std::max(journal / usage.journal_expansion, std::min(journal_size, kJournalLagMin));

@@ -44,7 +44,7 @@ TEST(DiskBudget, TheJournalFollowsTheDataAndTheRateOfWrites) {
   const uint64_t at_rest = budget.Assess(usage, {}).journal_bytes;
   EXPECT_LE(at_rest, kGiB / 10);
   usage.journal_end += 150 * kMiB;
-  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 150 * kMiB);
+  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 256 * kMiB);
   EXPECT_EQ(budget.verdict().garbage_bytes_max, kGiB / 4);
   EXPECT_TRUE(budget.verdict().drifting);
   usage.journal_end += 500 * kMiB;
@@ -55,6 +55,14 @@ TEST(DiskBudget, TheJournalFollowsTheDataAndTheRateOfWrites) {
   EXPECT_EQ(budget.Assess(usage, Instant(100s)).journal_bytes, at_rest);
   EXPECT_EQ(budget.verdict().journal_lag_max, at_rest / 8);
   EXPECT_FALSE(budget.verdict().drifting);
+}
+
+TEST(DiskBudget, AJournalThatIsNotBusyHoldsASecondOfWrites) {
+  DiskBudget budget({.journal_size = kGiB});
+  DiskBudget::Usage usage = Holding(200 * kMiB, 0);
+  budget.Assess(usage, {});
+  usage.journal_end += 30 * kMiB;
+  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 30 * kMiB);
 }
 
 }  // namespace

@@ -17,8 +17,9 @@ constexpr Duration kDelayPerReplica = 10us;
 // Surveying one takes a few microseconds, mostly in cache misses. All are surveyed after this long
 // for each, or four times as often if the node is short of memory or disk.
 constexpr Duration kSurveyPeriodPerReplica = 400us;
-// Above this share of the pool's log budget, the largest memtables are flushed early.
-constexpr double kFlushPressure = 0.5;
+// The largest memtables are flushed early while more than this share of the pool's log budget would
+// be left after the flushes under way. So they follow each other, and do not come in bursts.
+constexpr double kFlushPressure = 0.46;
 // Above this, writes would soon be paced, which is worse than a slow journal.
 constexpr double kUrgentPressure = 0.58;
 
@@ -336,19 +337,26 @@ void JobScheduler::StartFlushes() {
   if (jobs_.flush_count() >= node_.options.job_count_max) return;
   uint64_t largest = 0;
   uint64_t sum = 0;
+  uint64_t relief = 0;
   for (const auto& [replica, survey] : candidates_) {
+    if (survey.flushing) relief += survey.tree.immutable_bytes;
     largest = std::max(largest, survey.unflushed_bytes);
     sum += survey.unflushed_bytes;
   }
+  const double pressure = node_.unsaved_log_pressure();
+  const auto budget = static_cast<double>(node_.environment.arena.budget(pool::Arena::Use::kLog));
   // Log counts in full against the disk, though a flush may find it mostly overwritten.
-  const bool pressed = node_.unsaved_log_pressure() > kFlushPressure ||
-                       (budget_.verdict().tight && sum > node_.disk_bytes() / kTightLogShare);
+  const bool urgent = pressure > kUrgentPressure ||
+                      (budget_.verdict().tight && sum > node_.disk_bytes() / kTightLogShare);
+  const auto is_due = [&](const Replica::Survey& survey) {
+    const bool pressed = urgent || pressure - static_cast<double>(relief) / budget > kFlushPressure;
+    // Under pressure: none so small that its flush would be a waste.
+    return survey.flush_due ||
+           (pressed && !survey.flushing && survey.unflushed_bytes > largest / 2);
+  };
   std::vector<const Candidate*> wanted;
   for (const Candidate& candidate : candidates_) {
-    const Replica::Survey& survey = candidate.survey;
-    // Under pressure: none so small that its flush would be a waste.
-    const bool relieves = pressed && !survey.flushing && survey.unflushed_bytes > largest / 2;
-    if (survey.can_flush && (survey.flush_due || relieves)) wanted.push_back(&candidate);
+    if (candidate.survey.can_flush && is_due(candidate.survey)) wanted.push_back(&candidate);
   }
   // By size alone, a steady load would keep a copy that was just imported waiting for ever, and
   // also a quiet range that holds the journal back.
@@ -359,6 +367,8 @@ void JobScheduler::StartFlushes() {
   });
   for (const Candidate* candidate : wanted) {
     if (jobs_.flush_count() >= node_.options.job_count_max) return;
+    if (!is_due(candidate->survey)) continue;
+    relief += candidate->survey.unflushed_bytes;
     const std::lock_guard lock(*candidate->replica);
     Start({.replica = candidate->replica,
            .work = candidate->replica->BeginFlush(),

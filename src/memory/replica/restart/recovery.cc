@@ -47,6 +47,10 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
   auto engine = store::Engine::Open(
       node.files_disk, environment.arena, environment.flushers,
       {.file_size = node.options.memtable_size,
+       .may_pack =
+           [&node] {
+             return node.options.compresses && node.environment.level() >= store::kPackingLevel;
+           },
        .on_damage = [&node] { node.wake_job_scheduler(); },
        .expected = std::move(expected),
        .tidies = false,

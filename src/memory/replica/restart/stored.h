@@ -11,7 +11,7 @@ namespace weir::replica {
 enum class EntryKind : uint8_t {
   kRecords = 1,  // Whole log records. One that differs from the log replaces the log from there on.
   kPromise = 2,  // An Epoch.
-  kFound = 3,    // The Descriptor of a new cluster's first range.
+  kFound = 3,    // The Descriptor of a range that begins empty, and its log::Phase if any.
   kCommit = 4,   // The log::Point after a split, so that replay makes the child in time.
   kRejoin = 5,   // The replica left quarantine: the Position it had applied, and its promise.
   kForget = 6,   // Nothing. The replica may have lost writes.

@@ -5,7 +5,6 @@
 namespace weir::store {
 namespace {
 
-constexpr size_t kChecksumSize = sizeof(uint64_t);
 constexpr size_t kFooterSize = sizeof(uint16_t) + kChecksumSize;
 // Added to the count, unless the block is plain.
 constexpr uint16_t kPrefixedMark = 0x8000;
@@ -60,6 +59,16 @@ char* PutHead(const Record& record, size_t shared_size, char* out) {
 }
 
 }  // namespace
+
+void PutChecksum(std::span<char> block, uint64_t seed) {
+  const size_t size = block.size() - kChecksumSize;
+  Save(block.data() + size, Checksum({block.data(), size}, seed));
+}
+
+bool ChecksumHolds(std::string_view block, uint64_t seed) {
+  const size_t size = block.size() - kChecksumSize;
+  return Checksum(block.substr(0, size), seed) == Load<uint64_t>(block.data() + size);
+}
 
 BlockView::BlockView(std::string_view bytes) : data_(bytes.data()) {
   const Footer footer(bytes);
@@ -145,9 +154,7 @@ bool BlockView::PlainRecordsFit() const {
 }
 
 bool VerifyBlock(std::string_view bytes, uint64_t seed) {
-  if (bytes.size() < kFooterSize) return false;
-  const std::string_view covered = bytes.substr(0, bytes.size() - kChecksumSize);
-  if (Checksum(covered, seed) != Load<uint64_t>(covered.data() + covered.size())) return false;
+  if (bytes.size() < kFooterSize || !ChecksumHolds(bytes, seed)) return false;
 
   const Footer footer(bytes);
   if (footer.count == 0 || footer.restarts_size() + footer.count > bytes.size() - kFooterSize) {
@@ -215,7 +222,7 @@ void BlockBuilder::Finish(size_t size, uint64_t seed) {
   }
   std::memcpy(out, tags_.data(), count());
   Save(out + count(), static_cast<uint16_t>(count() + kPrefixedMark));
-  Save(data_ + size - kChecksumSize, Checksum({data_, size - kChecksumSize}, seed));
+  PutChecksum({data_, size}, seed);
   values_size_ = size_ = 0;
   heads_.Clear();
   restarts_.clear();

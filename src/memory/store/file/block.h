@@ -7,6 +7,7 @@
 // Earlier releases wrote plain blocks, in which every record is a restart and its value follows its
 // key. docs/formats/sorted-files.md has the details.
 
+#include <span>
 #include <vector>
 
 #include "common/base/prefetch_burst.h"
@@ -16,6 +17,11 @@
 namespace weir::store {
 
 inline constexpr size_t kBlockAlignment = 16;
+inline constexpr size_t kChecksumSize = sizeof(uint64_t);
+
+// A block, packed or not, ends with the checksum of its other bytes.
+void PutChecksum(std::span<char> block, uint64_t seed);
+bool ChecksumHolds(std::string_view block, uint64_t seed);
 
 // A block that was built here or has passed VerifyBlock().
 class BlockView {

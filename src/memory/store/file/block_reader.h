@@ -48,6 +48,7 @@ class BlockReader {
   bool IsOnward(const SortedFile& file) const {
     return buffered_ != nullptr && buffered_file_ == &file;
   }
+  absl::Status Miss(const SortedFile& file, size_t block);
   // Chooses the bytes for the block and any reading ahead. The caller reads them into the buffer.
   io::ReadRequest Prepare(const SortedFile& file, const SortedFile::Extent& extent,
                           size_t ahead = 0);
@@ -64,6 +65,7 @@ class BlockReader {
   const Chunk* buffered_ = nullptr;
   size_t begin_ = 0;
   size_t end_ = 0;
+  Buffer unpacked_;  // The last block, if it was packed.
   uint64_t disk_bytes_ = 0;
 };
 

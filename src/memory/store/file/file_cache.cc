@@ -40,7 +40,7 @@ void FileCache::Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes) 
   arena_.CountHeap(kUse, static_cast<int64_t>(index_bytes));
   index_bytes_gauge.Add(static_cast<int64_t>(index_bytes));
   chunk_count_ += chunks.size();
-  chunk_bytes_ += chunks.back().offset + chunks.back().size;
+  chunk_bytes_ += chunks.back().unpacked_offset + chunks.back().size;
 }
 
 void FileCache::Remove(uint64_t file) {
@@ -53,7 +53,7 @@ void FileCache::Remove(uint64_t file) {
   }
   const auto& [chunks, index_bytes] = found->second;
   chunk_count_ -= chunks.size();
-  chunk_bytes_ -= chunks.back().offset + chunks.back().size;
+  chunk_bytes_ -= chunks.back().unpacked_offset + chunks.back().size;
   arena_.CountHeap(kUse, -static_cast<int64_t>(index_bytes));
   index_bytes_gauge.Add(-static_cast<int64_t>(index_bytes));
   files_.erase(found);

@@ -37,14 +37,18 @@ class Chunk {
   // Notes a user's read, whether the chunk is in memory or not. Racing reads may count as one.
   void Touch() { set_heat(std::min(heat() + 1, kHeatMax)); }
 
+  bool packed() const { return stored_size != size; }
+
   // True for one caller if the chunk is absent. That caller must call Fill(), with null to give up.
   bool Claim() { return Change(kAbsent, kClaimed); }
   void Fill(pool::Block block);
 
   // Set before the chunk is shared.
-  uint64_t offset = 0;
+  uint64_t offset = 0;  // In the file.
+  uint64_t unpacked_offset = 0;
   Position version_min = 0;  // None of its records is older.
-  uint32_t size = 0;
+  uint32_t size = 0;         // In memory.
+  uint32_t stored_size = 0;
   uint32_t first_block = 0;
   uint32_t end_block = 0;
 

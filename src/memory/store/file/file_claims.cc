@@ -10,6 +10,7 @@ FileClaims::FileClaims(Folder& folder, const FileSet& files) : folder_(folder) {
     for (const FilePtr& file : run->files()) {
       const uint64_t bytes = BytesInside(*file, bounds);
       inside_bytes_ += bytes;
+      unpacked_bytes_ += static_cast<uint64_t>(static_cast<double>(bytes) / file->stored_share());
       whole_bytes_ += file->ref().size();
       if (bounds.Contains(file->first_key()) && bounds.Contains(file->last_key())) continue;
       file->claimed_bytes += bytes;
@@ -45,6 +46,12 @@ uint64_t FileClaims::UnclaimedBytes() const {
 uint64_t FileClaims::OwnBytes() const {
   Recount();
   return inside_bytes_ - overclaimed_bytes_;
+}
+
+uint64_t FileClaims::OwnUnpackedBytes() const {
+  if (inside_bytes_ == 0) return 0;
+  const double own_share = static_cast<double>(OwnBytes()) / static_cast<double>(inside_bytes_);
+  return static_cast<uint64_t>(own_share * static_cast<double>(unpacked_bytes_));
 }
 
 double FileClaims::UnclaimedBytes(const SortedFile& file) const {

@@ -19,6 +19,7 @@ class FileClaims {
   double UnclaimedBytes(const SortedFile& file) const;
   // Trees whose bounds lie in one block each claim all of it. This counts only a share of that.
   uint64_t OwnBytes() const;
+  uint64_t OwnUnpackedBytes() const;  // The same, as reads see them.
 
  private:
   struct Claim {
@@ -34,6 +35,7 @@ class FileClaims {
   Folder& folder_;
   std::vector<Claim> partial_;
   uint64_t inside_bytes_ = 0;
+  uint64_t unpacked_bytes_ = 0;
   uint64_t whole_bytes_ = 0;
   mutable std::optional<uint64_t> seen_change_count_;
   mutable uint64_t unclaimed_bytes_ = 0;

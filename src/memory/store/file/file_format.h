@@ -34,8 +34,8 @@ struct FileStats {
   uint64_t record_count = 0;
   uint64_t value_count = 0;
   Position version_max = 0;
-  uint64_t record_bytes = 0;
-  uint64_t stale_bytes = 0;  // The part of that which is under a newer record in this file.
+  uint64_t record_bytes = 0;  // Unpacked, like all bytes here and in the samples.
+  uint64_t stale_bytes = 0;   // The part of that which is under a newer record in this file.
   // The retention for which the stale records were kept: its floor, and its pins below version_max.
   Position floor = 0;
   uint64_t pin_count = 0;
@@ -56,7 +56,7 @@ struct BlockEntry {
   std::string_view separator;
   // Set if the separator is also the last key of the previous block, with this version.
   std::optional<Position> continues_below;
-  uint32_t size = 0;
+  uint32_t size = 0;  // Unpacked.
   bool ends_chunk = false;
   WEIR_FIELDS(separator, continues_below, size, ends_chunk)
 };
@@ -64,7 +64,11 @@ struct BlockEntry {
 // A section starts with one of these bytes. A file with any other is refused.
 enum class Section : uint8_t {
   kChunkVersions = 1,  // A list of each chunk's lowest version.
+  kPackedSizes = 2,    // PackedSizes.
 };
+
+// For each chunk, its blocks' sizes on the disk if it is packed, and otherwise nothing.
+using PackedSizes = std::vector<std::vector<uint32_t>>;
 
 struct FileMeta {
   uint32_t format = kFileFormat;

@@ -82,15 +82,12 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
   const size_t bits = hashes_.size() * (grouped ? kFilterBitsPerGroupedHash : kFilterBitsPerHash);
   const Filter filter(hashes_, std::min(bits, key_count_ * kFilterBitsPerKeyMax));
   const std::string versions = Encoded(Section::kChunkVersions, chunk_versions_);
+  const std::string packed = Encoded(Section::kPackedSizes, packed_sizes_);
+  std::vector<std::string_view> sections = {versions};
+  if (stored_->size() != unpacked_size_) sections.push_back(packed);
   Buffer encoded;
-  Encode(encoded, FileMeta{kFileFormat,
-                           salt_,
-                           first_key_,
-                           last_key_.view(),
-                           stats_,
-                           block_entries_.view(),
-                           filter.bytes(),
-                           {versions}});
+  Encode(encoded, FileMeta{kFileFormat, salt_, first_key_, last_key_.view(), stats_,
+                           block_entries_.view(), filter.bytes(), std::move(sections)});
   if (encoded.size() > kMetaSizeMax || memories_.size() > kChunkCountMax) {
     return absl::OutOfRangeError("One key has more retained versions than a file can hold");
   }
@@ -151,7 +148,8 @@ void FileWriter::EndBlock(bool ends_chunk) {
   // A chunk's padding goes inside its last block, so that a checksum covers every byte.
   const size_t end = RoundUp(BlockEnd(), ends_chunk ? io::kSectorSize : 1);
   const auto block_size = static_cast<uint32_t>(end - chunk_used_);
-  block_.Finish(block_size, salt_ + size());
+  block_.Finish(block_size, salt_ + stored_->size() + chunk_used_);
+  packed_sizes_.back().push_back(block_size);
   Encode(block_entries_, BlockEntry{separator_, continues_below_, block_size, ends_chunk});
   chunk_used_ = end;
 }
@@ -167,11 +165,14 @@ void FileWriter::StartChunk(size_t size_min) {
   chunk_ = (memory ? *memory : heap_.span()).first(size);
   block_.Start(chunk_.data());
   chunk_versions_.push_back(UINT64_MAX);
+  packed_sizes_.emplace_back();
 }
 
 absl::Status FileWriter::EndChunk() {
   const std::string_view bytes(chunk_.data(), std::exchange(chunk_used_, 0));
-  WEIR_TRY(stored_->Append(bytes));
+  unpacked_size_ += bytes.size();
+  WEIR_TRY(stored_->Append(
+      may_pack_ ? packer_.Pack(bytes, packed_sizes_.back(), salt_ + stored_->size()) : bytes));
   if (bytes.size() <= chunk_.size() / 2) {
     pool::Block smaller = folder_.cache.AllocateOutput(bytes.size(), demand_);
     if (smaller) {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "memory/store/file/packing.h"
 #include "memory/store/file/sorted_file.h"
 
 namespace weir::store {
 
-// Writes one sorted file. Each chunk is built in the cache's memory, written from there and left
-// there; if the cache has no room it is built on the heap. All calls block, the destructor too,
-// which discards an unfinished file.
+// Writes one sorted file. Each chunk is built in the cache's memory, written or packed from there
+// and left there; if the cache has no room it is built on the heap. All calls block, the destructor
+// too, which discards an unfinished file.
 class FileWriter {
  public:
   FileWriter(Folder& folder, uint64_t seed, FileCache::Demand demand);
@@ -19,10 +20,10 @@ class FileWriter {
 
   // Add() keeps what can be told from the records alone. The rest is the caller's.
   FileStats& stats() { return stats_; }
-  uint64_t size() const { return stored_->size() + chunk_used_; }
   // The keys' hashes stay in memory until the end, so their number is bounded too.
   bool full() const {
-    return size() >= folder_.options.file_size || hashes_.size() >= kHashCountMax;
+    return unpacked_size_ + chunk_used_ >= folder_.options.file_size ||
+           hashes_.size() >= kHashCountMax;
   }
   uint64_t disk_bytes() const { return stored_ ? stored_->size() : ref_.size(); }
 
@@ -57,6 +58,11 @@ class FileWriter {
   std::vector<pool::Block> memories_;     // Of each chunk so far; null where it was on the heap.
   std::vector<Position> chunk_versions_;  // The lowest of each.
   io::SectorBuffer heap_;
+
+  const bool may_pack_ = folder_.options.may_pack();
+  ChunkPacker packer_;
+  uint64_t unpacked_size_ = 0;  // Of the finished chunks.
+  PackedSizes packed_sizes_;    // An unfinished chunk has its blocks' sizes so far.
 
   std::string first_key_;
   Position last_version_ = 0;

@@ -7,6 +7,7 @@
 #include "common/base/format_version.h"
 #include "common/base/hash.h"
 #include "common/base/quota.h"
+#include "memory/store/file/packing.h"
 
 namespace weir::store {
 namespace {
@@ -40,22 +41,25 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
       meta.filter.size() % kCacheLineSize != 0) {
     return stored->Damaged("its metadata is malformed");
   }
-  const auto is_known = [](std::string_view section) {
-    return section.starts_with(static_cast<char>(Section::kChunkVersions));
-  };
-  if (!std::ranges::all_of(meta.sections, is_known)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} has a section that this Weir cannot read: use a newer release", stored->name()));
+  std::optional<std::vector<Position>> versions;
+  PackedSizes packed;
+  for (const std::string_view section : meta.sections) {
+    bool decoded = false;
+    if (section.starts_with(static_cast<char>(Section::kChunkVersions))) {
+      decoded = Decode(section.substr(1), versions.emplace());
+    } else if (section.starts_with(static_cast<char>(Section::kPackedSizes))) {
+      decoded = Decode(section.substr(1), packed);
+    } else {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} has a section that this Weir cannot read: use a newer release", stored->name()));
+    }
+    if (!decoded) return stored->Damaged("a section of its metadata is malformed");
   }
   auto file = std::make_unique<SortedFile>(ref, meta, stored->folder().index_memory);
   file->ref_.id = stored->id();
-  if (!file->IndexBlocks(meta.blocks)) return stored->Damaged("its index is malformed");
-  for (const std::string_view section : meta.sections) {
-    std::vector<Position> versions;
-    if (!Decode(section.substr(1), versions) || versions.size() != file->chunks_.size()) {
-      return stored->Damaged("its list of versions is malformed");
-    }
-    for (size_t i = 0; i < versions.size(); ++i) file->chunks_[i].version_min = versions[i];
+  if (!file->IndexBlocks(meta.blocks) || !file->PlaceChunks(packed) ||
+      (versions && !file->SetVersions(*versions))) {
+    return stored->Damaged("its index is malformed");
   }
 
   Folder& folder = stored->folder();
@@ -87,6 +91,7 @@ SortedFile::SortedFile(FileRef ref, const FileMeta& meta, std::pmr::memory_resou
     : filter_(meta.filter, index_memory),
       separators_(index_memory),
       places_(index_memory),
+      packed_offsets_(index_memory),
       stats_(meta.stats),
       salt_(meta.salt),
       ref_(std::move(ref)) {
@@ -120,7 +125,7 @@ bool SortedFile::IndexBlocks(std::string_view encoded) {
       return false;
     }
     if (chunk.size == 0) {
-      chunk.offset = offset;
+      chunk.unpacked_offset = offset;
       chunk.first_block = places_.size();
     }
     if (!places_.empty()) separators.push_back(entry.separator);
@@ -137,7 +142,41 @@ bool SortedFile::IndexBlocks(std::string_view encoded) {
     }
   }
   separators_ = KeyIndex(separators);
+  return true;
+}
+
+bool SortedFile::PlaceChunks(const PackedSizes& packed) {
+  if (!packed.empty()) {
+    if (packed.size() != chunks_.size()) return false;
+    packed_offsets_.resize(places_.size());
+  }
+  uint64_t offset = 0;
+  for (size_t number = 0; number < chunks_.size(); ++number) {
+    Chunk& chunk = chunks_[number];
+    chunk.offset = offset;
+    chunk.stored_size = chunk.size;
+    if (!packed.empty() && !packed[number].empty()) {
+      if (packed[number].size() != chunk.end_block - chunk.first_block) return false;
+      uint64_t end = 0;
+      for (size_t block = chunk.first_block; const uint32_t size : packed[number]) {
+        if (size == 0 || size % kBlockAlignment != 0 || end >= kChunkSize) return false;
+        packed_offsets_[block++] = static_cast<uint16_t>(end / kBlockAlignment);
+        end += size;
+      }
+      if (end >= chunk.size || end % io::kSectorSize != 0) return false;
+      chunk.stored_size = static_cast<uint32_t>(end);
+    }
+    offset += chunk.stored_size;
+  }
+  stored_share_ =
+      static_cast<double>(offset) / static_cast<double>(UnpackedOffsetOf(block_count()));
   return offset == ref_.data_size;
+}
+
+bool SortedFile::SetVersions(std::span<const Position> versions) {
+  if (versions.size() != chunks_.size()) return false;
+  for (size_t i = 0; i < versions.size(); ++i) chunks_[i].version_min = versions[i];
+  return true;
 }
 
 size_t SortedFile::BlockFor(std::string_view key, Position at,
@@ -175,7 +214,7 @@ std::pair<size_t, size_t> SortedFile::BlocksIn(const Bounds& bounds) const {
 size_t SortedFile::BlockSizeMaxIn(const Bounds& bounds) const {
   if (block_size_max_ <= Quota::kSmallSize) return block_size_max_;
   const auto [first, end] = BlocksIn(bounds);
-  return std::min<uint64_t>(block_size_max_, OffsetOf(end) - OffsetOf(first));
+  return std::min<uint64_t>(block_size_max_, UnpackedOffsetOf(end) - UnpackedOffsetOf(first));
 }
 
 SortedFile::Extent SortedFile::ExtentOf(size_t block) const {
@@ -186,17 +225,44 @@ SortedFile::Extent SortedFile::ExtentOf(size_t block) const {
   return {chunk, offset, end - offset};
 }
 
+SortedFile::Extent SortedFile::StoredExtentOf(size_t block) const {
+  Chunk& chunk = ChunkOf(block);
+  if (!chunk.packed()) return ExtentOf(block);
+  const size_t offset = packed_offsets_[block] * kBlockAlignment;
+  const size_t end = block + 1 == chunk.end_block ? chunk.stored_size
+                                                  : packed_offsets_[block + 1] * kBlockAlignment;
+  return {chunk, offset, end - offset};
+}
+
 uint64_t SortedFile::OffsetOf(size_t block) const {
   if (block == block_count()) return ref_.data_size;
-  const Extent extent = ExtentOf(block);
+  const Extent extent = StoredExtentOf(block);
   return extent.chunk.offset + extent.offset;
 }
 
-absl::Status SortedFile::Verify(size_t block, std::string_view bytes) const {
-  const uint64_t offset = OffsetOf(block);
-  if (VerifyBlock(bytes, salt_ + offset)) return absl::OkStatus();
+uint64_t SortedFile::UnpackedOffsetOf(size_t block) const {
+  if (block == block_count()) return chunks_.back().unpacked_offset + chunks_.back().size;
+  return ChunkOf(block).unpacked_offset + ExtentOf(block).offset;
+}
+
+absl::Status SortedFile::Verify(size_t block, std::string_view stored) const {
+  const uint64_t seed = salt_ + OffsetOf(block);
+  const bool sound =
+      ChunkOf(block).packed() ? ChecksumHolds(stored, seed) : VerifyBlock(stored, seed);
+  return sound ? absl::OkStatus() : DamagedAt(block);
+}
+
+absl::Status SortedFile::Unpack(size_t block, std::string_view stored, char* into) const {
+  WEIR_TRY(Verify(block, stored));
+  const auto [chunk, offset, size] = ExtentOf(block);
+  const bool sound =
+      UnpackBlock(stored, {into, size}) && VerifyBlock({into, size}, salt_ + chunk.offset + offset);
+  return sound ? absl::OkStatus() : DamagedAt(block);
+}
+
+absl::Status SortedFile::DamagedAt(size_t block) const {
   damaged_blocks.Add();
-  return stored_->Damaged(fmt::format("the block at byte {} fails its checksum", offset));
+  return stored_->Damaged(fmt::format("the block at byte {} fails its checksum", OffsetOf(block)));
 }
 
 absl::StatusOr<std::string> SortedFile::ReadVerified(uint64_t offset, uint64_t size) const {
@@ -210,7 +276,8 @@ absl::StatusOr<std::string> SortedFile::ReadVerified(uint64_t offset, uint64_t s
   io::SectorBuffer buffer((with_meta ? ref_.size() : std::max(OffsetOf(end), offset)) - from);
   WEIR_TRY(stored_->Read(from, buffer.span()));
   for (size_t block = first; block < end; ++block) {
-    WEIR_TRY(Verify(block, buffer.view().substr(OffsetOf(block) - from, ExtentOf(block).size)));
+    WEIR_TRY(
+        Verify(block, buffer.view().substr(OffsetOf(block) - from, StoredExtentOf(block).size)));
   }
   if (with_meta) WEIR_TRY(VerifyMeta(*stored_, ref_, buffer.view().substr(ref_.data_size - from)));
   return std::string(buffer.view().substr(offset - from, size));
@@ -231,11 +298,15 @@ void SortedFile::Missed(Chunk& chunk) const {
 }
 
 absl::Status SortedFile::Load(const Chunk& chunk, char* into) const {
-  WEIR_TRY(stored_->Read(chunk.offset, {into, chunk.size}));
-  loaded_bytes.Add(chunk.size);
+  io::SectorBuffer packed(chunk.packed() ? chunk.stored_size : 0);
+  char* const read = chunk.packed() ? packed.data() : into;
+  WEIR_TRY(stored_->Read(chunk.offset, {read, chunk.stored_size}));
+  loaded_bytes.Add(chunk.stored_size);
   for (size_t block = chunk.first_block; block < chunk.end_block; ++block) {
-    const Extent extent = ExtentOf(block);
-    WEIR_TRY(Verify(block, {into + extent.offset, extent.size}));
+    const Extent extent = StoredExtentOf(block);
+    const std::string_view stored(read + extent.offset, extent.size);
+    WEIR_TRY(chunk.packed() ? Unpack(block, stored, into + ExtentOf(block).offset)
+                            : Verify(block, stored));
   }
   return absl::OkStatus();
 }
@@ -243,6 +314,7 @@ absl::Status SortedFile::Load(const Chunk& chunk, char* into) const {
 size_t SortedFile::index_bytes() const {
   return sizeof *this + stats_.samples.size() + filter_.bytes().size() +
          separators_.memory_bytes() + places_.capacity() * sizeof(Place) +
+         packed_offsets_.capacity() * sizeof(uint16_t) +
          continuations_.capacity() * sizeof(Continuation) + chunks_.size() * sizeof(Chunk);
 }
 

@@ -38,8 +38,10 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   ~SortedFile();
 
   // False only if it has no version of the key. Far more exact than the filter with `hash` alone.
-  bool MayHold(std::string_view key, uint64_t hash) const {
-    return filter_.MayContain(hash) && filter_.MayContain(Hash(GroupOf(key)));
+  bool MayHold(std::string_view key) const { return MayHold(Hash(key), Hash(GroupOf(key))); }
+  // The group goes first, as the key before has often fetched its line.
+  bool MayHold(uint64_t hash, uint64_t group_hash) const {
+    return filter_.MayContain(group_hash) && filter_.MayContain(hash);
   }
   // The only block that can hold the key's newest version up to `at`.
   size_t BlockFor(std::string_view key, Position at) const {
@@ -63,15 +65,19 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   // The blocks that may hold keys inside the bounds, as a first and an end.
   std::pair<size_t, size_t> BlocksIn(const Bounds& bounds) const;
   size_t block_count() const { return places_.size(); }
-  // No block that may hold keys inside the bounds is larger.
+  // No block that may hold keys inside the bounds is larger, unpacked.
   size_t BlockSizeMaxIn(const Bounds& bounds) const;
 
   Chunk& ChunkOf(size_t block) const { return chunks_[places_[block].chunk]; }
+  // In memory, and on the disk. They differ if the chunk is packed.
   Extent ExtentOf(size_t block) const;
+  Extent StoredExtentOf(size_t block) const;
   // In the file. The block after the last is the metadata.
   uint64_t OffsetOf(size_t block) const;
   // For bytes that came from the disk.
-  absl::Status Verify(size_t block, std::string_view bytes) const;
+  absl::Status Verify(size_t block, std::string_view stored) const;
+  // For a packed block, likewise. It fills the size of its extent, and verifies that too.
+  absl::Status Unpack(size_t block, std::string_view stored, char* into) const;
   // Blocks. Reads from the disk, and verifies all that the bytes are a part of.
   absl::StatusOr<std::string> ReadVerified(uint64_t offset, uint64_t size) const;
   // Notes that a user's read missed the chunk, which may bring it into memory in the background.
@@ -88,6 +94,12 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   const StoredFile& stored() const { return *stored_; }
   std::span<Chunk> chunks() const { return chunks_; }
   size_t index_bytes() const;
+  // What a byte of its records takes on the disk; 1 unless it has packed chunks.
+  double stored_share() const { return stored_share_; }
+  uint64_t StoredBytes(uint64_t record_bytes) const {
+    return static_cast<uint64_t>(stored_share_ *
+                                 static_cast<double>(std::min(record_bytes, uint64_t{1} << 62)));
+  }
   bool stands_in() const { return stands_in_; }
 
   // By the trees that use only a part of it.
@@ -104,6 +116,10 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   };
 
   bool IndexBlocks(std::string_view encoded);
+  bool PlaceChunks(const PackedSizes& packed);
+  bool SetVersions(std::span<const Position> versions);
+  uint64_t UnpackedOffsetOf(size_t block) const;
+  absl::Status DamagedAt(size_t block) const;
   absl::Status Load(const Chunk& chunk, char* into) const;
 
   Filter filter_;
@@ -111,6 +127,8 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   std::pmr::vector<Place> places_;
   std::vector<Continuation> continuations_;
   mutable std::vector<Chunk> chunks_;
+  std::pmr::vector<uint16_t> packed_offsets_;  // As in a Place. Empty if no chunk is packed.
+  double stored_share_ = 1;
   FileStats stats_;
   uint64_t salt_;
   uint32_t block_size_max_ = 0;

@@ -88,17 +88,25 @@ class Memtable {
     const auto visible = [&](size_t number) { return (*this)[number].version <= at; };
     return count_ == 0 || visible(count_ - 1) ? count_ : PartitionPoint(0, count_, visible);
   }
-  // How many leading bytes all keys share.
+  // The leading bytes that all keys share.
+  std::string_view prefix() const { return prefix_; }
   size_t prefix_size() const { return prefix_.size(); }
-  // Visits, in order, each key's abbreviation past that prefix. It touches no entry.
+  // Visits, in order, the numbers of one in `stride` of the entries, with their keys' abbreviations
+  // past that prefix. It touches no entry.
   template <class Visit>
-  void VisitWords(Visit visit) const {
+  void VisitWords(size_t stride, Visit visit) const {
     size_t number = 0;
     for (const Prefix& earlier : earlier_prefixes_) {
       const std::string_view lost = (*this)[0].key().substr(0, earlier.size).substr(prefix_size());
-      for (; number < earlier.end; ++number) visit(Prepended(lost, WordOf(number)));
+      for (; number < earlier.end; number += stride) visit(number, Prepended(lost, WordOf(number)));
     }
-    for (; number < count_; ++number) visit(WordOf(number));
+    for (; number < count_; number += stride) {
+      // Each sheet's words are too few for the processor to see the next ones coming.
+      if (const size_t soon = number + 2 * kSheetSize; soon < count_ && soon % 8 == 0) {
+        PrefetchLine(&sheets_[soon / kSheetSize]->words[soon % kSheetSize]);
+      }
+      visit(number, WordOf(number));
+    }
   }
   // Requires an entry.
   const Sheet& first_sheet() const { return *first_sheet_; }

@@ -5,8 +5,31 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/base/codec.h"
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 namespace weir::store {
+namespace {
+
+// A bit for each of the tags that is this one, or 0.
+uint32_t MatchOrEmpty(const std::array<uint32_t, 8>& tags, uint32_t tag) {
+  using Four = uint32_t __attribute__((vector_size(16)));
+  const auto half = [&](size_t first) -> uint32_t {
+    const auto four = Load<Four>(reinterpret_cast<const char*>(&tags[first]));
+    const auto hits = (four == tag) | (four == 0);
+#ifdef __SSE2__
+    return _mm_movemask_ps(std::bit_cast<__m128>(hits));
+#else
+    return (hits[0] & 1) | (hits[1] & 2) | (hits[2] & 4) | (hits[3] & 8);
+#endif
+  };
+  return half(0) | half(4) << 4;
+}
+
+}  // namespace
 
 const uint32_t* SlotDirectory::Find(uint32_t tag) const {
   if (segments_.empty()) return nullptr;
@@ -30,11 +53,7 @@ uint32_t SlotDirectory::Exchange(uint32_t tag, uint32_t number, Window window) {
 SlotDirectory::Slot SlotDirectory::Probe(Slots& slots, uint32_t tag) {
   for (uint32_t i = tag;; ++i) {
     Line& line = slots[i % slots.size()];
-    uint32_t candidates = 0;
-    for (uint32_t slot = 0; slot < kLineSlotCount; ++slot) {
-      const uint32_t difference = std::min(line.tags[slot] ^ tag, line.tags[slot]);
-      candidates |= static_cast<uint32_t>(difference == 0) << slot;
-    }
+    const uint32_t candidates = MatchOrEmpty(line.tags, tag);
     if (candidates == 0) continue;
     const int slot = std::countr_zero(candidates);
     return {line.tags[slot], line.numbers[slot]};

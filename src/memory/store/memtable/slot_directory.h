@@ -31,8 +31,10 @@ class SlotDirectory {
   uint32_t Exchange(uint32_t tag, uint32_t number, Window window);
 
   void PrefetchRoute(uint32_t tag) const { PrefetchLine(routes_.data() + RouteOf(tag)); }
+  // With the next line, as one search in ten goes on to that.
   void PrefetchSlot(uint32_t tag, PrefetchBurst& burst) const {
-    if (!segments_.empty()) burst.Add(&SlotsOf(tag)[tag % std::tuple_size_v<Slots>]);
+    if (segments_.empty()) return;
+    burst.Add(&SlotsOf(tag)[tag % std::tuple_size_v<Slots>], kCacheLineSize + 1);
   }
   std::pmr::memory_resource* memory() const { return memory_; }
   size_t capacity() const { return segments_.size() * kSlotCount; }

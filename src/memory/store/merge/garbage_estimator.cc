@@ -134,8 +134,8 @@ class GarbageEstimator::Count {
   void AddFile(size_t run, const SortedFile& file, const Bounds& bounds, RunTally& tally) {
     const FileStats& stats = file.stats();
     const double share = ShareInside(file, bounds);
-    const double inside = share * static_cast<double>(stats.record_bytes);
-    const double stale = share * static_cast<double>(stats.stale_bytes);
+    const double inside = share * file.stored_share() * static_cast<double>(stats.record_bytes);
+    const double stale = share * file.stored_share() * static_cast<double>(stats.stale_bytes);
     FileTally& part = tally.files.emplace_back(inside);
     if (share < kMostlyOutside) part.outside = inside / share - inside;
     part.dead = claims_.UnclaimedBytes(file);

@@ -13,7 +13,7 @@ namespace weir::store {
 // file's samples in the other runs' filters. Only what a merge could drop now counts.
 class GarbageEstimator {
  public:
-  // In bytes of records inside the bounds.
+  // In the bytes that the records inside the bounds take on the disk.
   struct FileTally {
     double inside = 0;
     double outside = 0;  // 0 unless that is most of the file.

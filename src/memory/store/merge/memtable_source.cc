@@ -1,15 +1,20 @@
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <memory_resource>
 #include <numeric>
 #include <vector>
 
+#include "common/base/fetch_ahead.h"
 #include "common/base/prefetch_burst.h"
 #include "memory/store/merge/source.h"
 
 namespace weir::store {
 namespace {
 
+// The entries are dealt into parts by the abbreviations of their keys, and each part is sorted when
+// its turn comes. So sorting stays in the cache, and needs no long stretch of the pool.
+//
 // Key order is random in memory, so each record's three parts are fetched at their own distances:
 // its entry, its key, and last its value. That is fetched only for the key's newest version.
 class MemtableSource final : public Source {
@@ -18,10 +23,13 @@ class MemtableSource final : public Source {
       : memtable_(std::move(memtable)), bounds_(std::move(bounds)) {}
 
   absl::Status Advance() override {
-    if (!std::exchange(prepared_, true)) Prepare();
-    if (next_ == items_.size()) {
-      record_ = nullptr;
-      return absl::OkStatus();
+    while (next_ >= items_.size()) {
+      if (parts_.empty()) Deal();
+      if (begun_count_ == parts_.size()) {
+        record_ = nullptr;
+        return absl::OkStatus();
+      }
+      BeginPart();
     }
     if (next_ >= fetched_) FetchAhead();
     coming_tombstone_ = {};
@@ -35,7 +43,9 @@ class MemtableSource final : public Source {
   }
 
  private:
-  static constexpr size_t kStride = 8;  // Its lines make about one burst.
+  static constexpr size_t kStride = 8;        // Its lines make about one burst.
+  static constexpr size_t kPartSize = 16384;  // At most, if the keys can be dealt evenly.
+  static constexpr size_t kSamplesPerPart = 64;
   static constexpr size_t kInsertedCountMax = 32;
   static constexpr size_t kRadixCountMin = 256;
 
@@ -74,15 +84,40 @@ class MemtableSource final : public Source {
     }
   }
 
-  void Prepare() {
+  // Equal abbreviations go to the same part.
+  void Deal() {
     const size_t count = memtable_->count();
-    storage_.resize(count);
-    items_ = storage_;
-    uint32_t number = 0;
-    memtable_->VisitWords([&](uint64_t word) {
-      items_[count - 1 - number] = Item(word, number);
-      ++number;
+    const size_t part_count = std::bit_ceil((count + kPartSize - 1) / kPartSize);
+    std::vector<uint64_t> starts(part_count);
+    if (part_count > 1) {
+      std::vector<uint64_t> samples;
+      memtable_->VisitWords(count / (part_count * kSamplesPerPart) | 1,
+                            [&](size_t /*number*/, uint64_t word) { samples.push_back(word); });
+      std::ranges::sort(samples);
+      for (size_t i = 1; i < part_count; ++i) starts[i] = samples[i * samples.size() / part_count];
+    }
+    parts_.reserve(part_count);
+    while (parts_.size() < part_count) {
+      parts_.emplace_back(memtable_->memory()).reserve(std::min(count / part_count * 3 / 2, count));
+    }
+    memtable_->VisitWords(1, [&](size_t number, uint64_t word) {
+      size_t part = 0;
+      for (size_t step = part_count / 2; step > 0; step /= 2) {
+        size_t is_above = word >= starts[part + step] ? 1 : 0;
+        asm(""
+            : "+r"(is_above));  // Or it may become a branch, which is mispredicted half the time.
+        part += step * is_above;
+      }
+      PrefetchAhead(&parts_[part].emplace_back(word, number));
     });
+  }
+
+  void BeginPart() {
+    storage_ = std::move(parts_[begun_count_++]);
+    items_ = storage_;
+    next_ = fetched_ = 0;
+    if (items_.empty()) return;
+    std::ranges::reverse(items_);
     SortByWord(items_);
 
     // Only a split leaves keys outside the bounds. A tie that spans a bound is settled first.
@@ -167,8 +202,8 @@ class MemtableSource final : public Source {
       return count;
     }
     std::string_view shared = EntryOf(items.front()).key();
-    VisitKeys(items, [&](Item& /*item*/, std::string_view key) {
-      shared = shared.substr(0, SharedPrefixSize(shared, key));
+    VisitKeys(items.subspan(1), [&](Item& /*item*/, std::string_view key) {
+      shared = {shared.data(), SharedPrefixSize(shared, key)};
     });
     VisitKeys(items, [&](Item& item, std::string_view key) {
       item.word = Abbreviate(key.substr(shared.size()));
@@ -194,8 +229,9 @@ class MemtableSource final : public Source {
 
   const MemtablePtr memtable_;
   const Bounds bounds_;
-  bool prepared_ = false;
-  std::pmr::vector<Item> storage_{memtable_->memory()};
+  std::vector<std::pmr::vector<Item>> parts_;
+  size_t begun_count_ = 0;
+  std::pmr::vector<Item> storage_{memtable_->memory()};  // Of the last part that was begun.
   std::span<Item> items_;
   size_t next_ = 0;
   size_t fetched_ = 0;  // It fetches further on reaching this item.

@@ -41,7 +41,7 @@ class RunJob::Work {
     uint64_t bytes = ended_read_bytes_;
     if (stretches.empty()) return bytes;
     for (const auto& source : stretches.front().sources) bytes += source->disk_bytes();
-    return bytes;
+    return bytes + stretches.front().witnesses.disk_bytes();
   }
 
   std::deque<Stretch> stretches;
@@ -80,25 +80,25 @@ class RunJob::Work {
   }
 
   absl::Status Merge(size_t& budget) {
-    const Stretch& stretch = stretches.front();
+    Stretch& stretch = stretches.front();
     while (budget > 0 && !heap_.empty()) {
       Source& source = *heap_.front().source;
-      const size_t size = BlockBuilder::UsualSize(*source.record());
-      budget -= std::min(budget, size);
-      const bool witness = heap_.front().age < stretch.witness_count;
-      if (witness) {
-        witnessed_bytes += size;
-        writer.Hide(*source.record());
-      } else {
-        WEIR_TRY(writer.Add(*source.record()));
-        if (writer.key_written()) source.ExpectValues();
+      const Record& record = *source.record();
+      size_t size = BlockBuilder::UsualSize(record);
+      Position newer = kNewest;
+      if (!stretch.witnesses.empty()) {
+        WEIR_TRY(stretch.witnesses.FindNewer(record, writer.retention(), newer));
+        const size_t passed_size = stretch.witnesses.TakePassedSize();
+        witnessed_bytes += passed_size;
+        size += passed_size;
       }
+      budget -= std::min(budget, size);
+      WEIR_TRY(writer.Add(record, newer));
+      if (writer.key_written()) source.ExpectValues();
       WEIR_TRY(source.Advance());
       if (source.record()) {
         if (heap_.size() > 1) heap_.front().word = WordOf(source, stretch.prefix_size);
-        if (!witness && !source.coming_tombstone().empty()) {
-          writer.ExpectTombstone(source.coming_tombstone());
-        }
+        if (!source.coming_tombstone().empty()) writer.ExpectTombstone(source.coming_tombstone());
       } else {
         heap_.front() = heap_.back();
         heap_.pop_back();

@@ -2,14 +2,15 @@
 
 #include "memory/store/merge/run_writer.h"
 #include "memory/store/merge/source.h"
+#include "memory/store/merge/witnesses.h"
 
 namespace weir::store {
 
 // A stretch of the output's keys: sources to merge, newest first, and then a file to take over.
 struct Stretch {
   std::vector<std::unique_ptr<Source>> sources;
-  size_t witness_count = 0;  // The first sources, which hide records but are not written.
-  size_t prefix_size = 0;    // What all the sources' keys are known to share.
+  Witnesses witnesses;
+  size_t prefix_size = 0;  // What all the sources' keys are known to share.
   FilePtr moved;
 };
 

@@ -6,18 +6,26 @@
 #include "common/base/hash.h"
 
 namespace weir::store {
+namespace {
 
-absl::Status RunWriter::Add(const Record& record) {
-  if (!in_key_ || record.key != key_.view()) {
+constexpr size_t kCheckedCount = 32;
+constexpr size_t kTrustedCount = 224;
+
+}  // namespace
+
+absl::Status RunWriter::Add(const Record& record, Position newer) {
+  const bool is_new = !in_key_ || record.key.size() != key_.view().size() ||
+                      SharedPrefixSize(record.key, key_.view()) < record.key.size();
+  if (is_new) {
     WEIR_TRY(EndKey());
     if (file_ && file_->full()) WEIR_TRY(EndFile());
     in_key_ = true;
     key_.Set(record.key);
     hash_.reset();
     written_ = false;
-    newer_ = kNewest;
-    if (hidden_by_ && record.key == hidden_key_.view()) newer_ = *hidden_by_;
+    newer_ = newer;
   }
+  has_one_version_ = is_new;
   const Timeline& timeline = *setting_.timeline;
   const Position end = std::min(std::exchange(newer_, record.version), timeline.ClearedAt(record));
   if (!Sees(setting_.retention, record.version, end)) return absl::OkStatus();
@@ -33,7 +41,7 @@ absl::Status RunWriter::Add(const Record& record) {
 }
 
 void RunWriter::ExpectTombstone(std::string_view key) const {
-  if (setting_.older_runs.empty()) return;
+  if (setting_.older_runs.empty() || held_count_ >= kCheckedCount) return;
   const Run::Probe probe = setting_.older_runs[likely_run_]->ProbeFor(key);
   if (probe.file == nullptr) return;
   const uint64_t hash = Hash(key);
@@ -50,7 +58,7 @@ absl::Status RunWriter::EndKey() {
   in_key_ = false;
   if (!tombstone_) return absl::OkStatus();
   const Record record{key_.view(), std::nullopt, *std::exchange(tombstone_, std::nullopt)};
-  return OlderMayHold() ? Write(record, !written_) : absl::OkStatus();
+  return KeepsTombstone() ? Write(record, !written_) : absl::OkStatus();
 }
 
 absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
@@ -89,13 +97,22 @@ uint64_t RunWriter::KeyHash() {
   return *hash_;
 }
 
+bool RunWriter::KeepsTombstone() {
+  if (!setting_.trusts_tombstones || !has_one_version_) return OlderMayHold();
+  const bool is_held = held_count_ >= kCheckedCount || OlderMayHold();
+  held_count_ = is_held ? (held_count_ + 1) % (kCheckedCount + kTrustedCount) : 0;
+  return is_held;
+}
+
 // Keys that are deleted together are usually of one age. So it looks ever further to both sides of
 // the run that held the last.
 bool RunWriter::OlderMayHold() {
   const std::vector<RunPtr>& runs = setting_.older_runs;
   const std::string_view key = key_.view();
+  if (runs.empty()) return false;
+  const uint64_t group_hash = GroupHash(key, KeyHash());
   const auto holds = [&](size_t run) {
-    if (run >= runs.size() || !runs[run]->FileFor(key).MayHold(key, KeyHash())) return false;
+    if (run >= runs.size() || !runs[run]->FileFor(key).MayHold(KeyHash(), group_hash)) return false;
     likely_run_ = run;
     return true;
   };

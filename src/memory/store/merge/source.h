@@ -26,7 +26,7 @@ class Source {
   const Record* record_ = nullptr;
 };
 
-// The first Advance() sorts the memtable, which is immutable. The bounds are not empty.
+// It sorts the memtable, which is immutable, as it goes. The bounds are not empty.
 std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, Bounds bounds);
 // The files are in key order. It reads about `read_size` bytes at a time.
 std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds, size_t read_size);

@@ -47,13 +47,6 @@ constexpr double kBlockMemoryMax = kTightRunCountMax * kMiB;
 // What a merge's sources read ahead, together.
 constexpr size_t kMergeBufferSize = 16 * kMiB;
 
-// The run's files that overlap the bounds, as a source; null if there are none.
-std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds,
-                                    size_t read_size) {
-  std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
-  return files.empty() || bounds.empty() ? nullptr : ReadFiles(std::move(files), bounds, read_size);
-}
-
 class TieredLayout final : public Layout {
  public:
   TieredLayout(Folder& folder, uint64_t seed, GarbageEstimator garbage_estimator = {})
@@ -81,6 +74,7 @@ class TieredLayout final : public Layout {
     double garbage = 0;
     double outside = 0;
     double records = 0;
+    double unpacked = 0;  // The work of a merge follows these bytes.
     for (size_t i = 0; i < runs.size(); ++i) {
       total += tallies_[i].inside;
       garbage += tallies_[i].all_garbage();
@@ -88,7 +82,9 @@ class TieredLayout final : public Layout {
         const FileStats& stats = runs[i]->files()[file]->stats();
         const GarbageEstimator::FileTally& tally = tallies_[i].files[file];
         outside += kOutsideWeight * tally.outside;
-        records += tally.inside / static_cast<double>(stats.record_bytes + 1) *
+        const double inside = tally.inside / runs[i]->files()[file]->stored_share();
+        unpacked += inside;
+        records += inside / static_cast<double>(stats.record_bytes + 1) *
                    static_cast<double>(stats.record_count);
         if (stats.version_max > view.retention.floor) {
           due.floor_limit = std::min(due.floor_limit, stats.version_max);
@@ -107,7 +103,7 @@ class TieredLayout final : public Layout {
     const double by_garbage = (garbage + outside) / (live * garbage_ratio_);
     const bool mortal = garbage > kMortalGarbageShare * total;
     const double by_runs =
-        AssessRuns(view, total * (mortal ? kMortalBudgetShare : kLastingBudgetShare), due);
+        AssessRuns(view, unpacked * (mortal ? kMortalBudgetShare : kLastingBudgetShare), due);
     const bool scanned =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
     if (view.blocked_run_count == 0 && !runs.empty() &&
@@ -146,7 +142,7 @@ class TieredLayout final : public Layout {
       reached = std::max<std::string_view>(reached, file.last_key());
       // The output has no cut, so it must take no dead keys along.
       const bool whole = runs[inputs[i].run]->cut().Spares(file.last_key());
-      if (!alone || !whole || !WorthMoving(*inputs[i].tally, merge)) continue;
+      if (!alone || !whole || !WorthMoving(inputs[i], merge)) continue;
       Stretch stretch = Rewrite(view, merge, std::span(inputs).subspan(first, i - first));
       stretch.moved = inputs[i].file;
       job->Add(std::move(stretch));
@@ -160,10 +156,13 @@ class TieredLayout final : public Layout {
                                     TimelinePtr timeline) const override {
     auto job = NewJob(view, 0, {.flushed_count = memtables.size()}, std::move(timeline));
     Stretch stretch;
+    std::string_view prefix = memtables.empty() ? "" : memtables.front().memtable->prefix();
     for (const ImmutableMemtable& immutable : std::views::reverse(memtables)) {
+      prefix = prefix.substr(0, SharedPrefixSize(prefix, immutable.memtable->prefix()));
       const Bounds alive = immutable.cut.Clip(view.files.bounds);
       if (!alive.empty()) stretch.sources.push_back(ReadMemtable(immutable.memtable, alive));
     }
+    stretch.prefix_size = prefix.size();
     job->Add(std::move(stretch));
     return job;
   }
@@ -201,13 +200,17 @@ class TieredLayout final : public Layout {
     const Bounds span{low, std::string(high) + '\0'};
     Stretch stretch{.prefix_size = SharedPrefixSize(low, high)};
     const size_t source_count = merge.witnesses.size() + merge.end_run - merge.first_run;
+    const size_t read_size = kMergeBufferSize / source_count;
     const auto add = [&](size_t run, std::vector<FilePtr> of_run) {
-      auto source = ReadOverlap(std::move(of_run), runs[run]->bounds().Intersect(span),
-                                kMergeBufferSize / source_count);
-      if (source) stretch.sources.push_back(std::move(source));
+      Bounds bounds = runs[run]->bounds().Intersect(span);
+      std::erase_if(of_run, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
+      if (of_run.empty() || bounds.empty()) return;
+      if (run < merge.first_run) {
+        return stretch.witnesses.Add(std::move(of_run), runs[run]->bounds(), read_size);
+      }
+      stretch.sources.push_back(ReadFiles(std::move(of_run), std::move(bounds), read_size));
     };
     for (const size_t run : merge.witnesses) add(run, runs[run]->files());
-    stretch.witness_count = stretch.sources.size();
     for (size_t run = merge.first_run; run < merge.end_run; ++run) add(run, std::move(files[run]));
     return stretch;
   }
@@ -241,11 +244,12 @@ class TieredLayout final : public Layout {
     return 0;
   }
 
-  bool WorthMoving(const GarbageEstimator::FileTally& file, const Merge& merge) const {
+  bool WorthMoving(const Input& input, const Merge& merge) const {
+    const GarbageEstimator::FileTally& file = *input.tally;
     const double garbage = file.dead + (merge.end_run == tallies_.size() ? file.buried : 0);
     const double size_min = kMovedSizeMin * static_cast<double>(folder_.options.file_size);
     return file.outside == 0 && garbage <= merge.moved_garbage_max * file.inside &&
-           file.inside >= std::min(size_min, kMovedBytesEnough);
+           file.inside / input.file->stored_share() >= std::min(size_min, kMovedBytesEnough);
   }
 
   std::unique_ptr<RunJob> NewJob(const View& view, size_t first_older, Change change,
@@ -255,7 +259,8 @@ class TieredLayout final : public Layout {
                                {runs.begin() + first_older, runs.end()},
                                seed_,
                                view.demand,
-                               std::move(timeline)};
+                               std::move(timeline),
+                               /*trusts_tombstones=*/change.is_flush()};
     return std::make_unique<RunJob>(folder_, std::move(setting), std::move(change));
   }
 

@@ -172,7 +172,7 @@ TEST(DamagedRead, ALookupNeedsNoFileThatOnlyItsFilterPasses) {
   copy.Damage(1, file.block_count() - 1);
   for (const std::string_view stem : {"before", "later"}) {
     std::string key(stem);
-    for (size_t i = 0; !file.MayHold(key, Hash(key)); ++i) key = fmt::format("{}{}", stem, i);
+    for (size_t i = 0; !file.MayHold(key); ++i) key = fmt::format("{}{}", stem, i);
     const auto answer = Answer(copy.tree->Get(key, kNewest));
     ASSERT_TRUE(answer.ok()) << answer.status();
     EXPECT_EQ(*answer, std::nullopt);

@@ -21,7 +21,7 @@ struct RunReader {
                                                                          : nullptr;
   }
   bool MayHide(std::string_view key) const {
-    return in_doubt && cut.Spares(key) && cursor.file().MayHold(key, Hash(key));
+    return in_doubt && cut.Spares(key) && cursor.file().MayHold(key);
   }
 
   RunCursor cursor;

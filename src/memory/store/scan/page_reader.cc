@@ -277,12 +277,14 @@ class TreePageReader final : public PageReader {
     ReadCost cost{query_.bytes_max, 4 * query_.bytes_max + 2 * kValueSizeMax};
     for (const RunPtr& run : inputs_.files->runs) {
       size_t block_size = 0;
+      bool packed = false;  // Then it holds a block in both forms.
       for (const FilePtr& file : FilesIn(*run, query_.interval)) {
         block_size = std::max(block_size, file->BlockSizeMaxIn(query_.interval));
+        packed |= file->stored_share() < 1;
       }
       cost.reply_size = std::max(cost.reply_size, query_.bytes_max + block_size);
-      cost.memory_size +=
-          block_size + sizeof(RunCursor) + RunCursor::kRestSizeMax + 2 * io::kSectorSize;
+      cost.memory_size += (packed ? 2 : 1) * block_size + sizeof(RunCursor) +
+                          RunCursor::kRestSizeMax + 2 * io::kSectorSize;
     }
     return cost;
   }

@@ -144,12 +144,15 @@ TEST_F(Commands, EnforcesSizesAndGoesOn) {
   EXPECT_TRUE(Ask(Encoding({"GET", key})) == "$1048576\r\n" + value + "\r\n");
 }
 
-TEST_F(Commands, WritesSeveralKeysOnlyInOneGroup) {
-  EXPECT_EQ(Run("MSET t{1}a 1 t{1}b 2"), kOk);
-  for (const char* lines : {"MSET t{1}a 3 u{1}b 3", "DEL t{1}a t{2}b",
-                            "MULTI\nDEL t{1}a\nGET b\nEXEC", "MULTI\nGET a\nGET b\nEXEC"}) {
+TEST_F(Commands, WritesKeysOfSeveralGroupsUpToALimit) {
+  EXPECT_EQ(Run("MSET t{1}a 1 t{1}b 2 u{1}b 3"), kOk);
+  std::string keys;
+  for (size_t i = 0; i < kGroupCountMax; ++i) keys += " " + std::to_string(i);
+  for (const std::string& lines : {"DEL t{1}a" + keys, "MULTI\nDEL t{1}a\nMGET" + keys + "\nEXEC",
+                                   "WATCH t{1}a" + keys + "\nUNWATCH"}) {
     EXPECT_THAT(Run(lines), HasSubstr("-CROSSSLOT ")) << lines;
   }
+  EXPECT_THAT(Run("MULTI\nGET u{1}b\nMGET" + keys + "\nEXEC"), HasSubstr("$1\r\n3\r\n"));
   EXPECT_EQ(Run("DEL t{1}a t{1}b t{1}c"), ":2\r\n");
 }
 

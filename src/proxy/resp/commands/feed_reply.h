@@ -6,6 +6,6 @@
 namespace weir::resp {
 
 // The reply to FEED READ.
-void WriteFeedPage(Writer reply, const FeedPage& page);
+void WriteFeedPage(Writer reply, const FeedPage& page, bool with_times);
 
 }  // namespace weir::resp

@@ -18,6 +18,7 @@ void SetNx(const Call& call);
 void GetSet(const Call& call);
 void GetDel(const Call& call);
 void DelIfEq(const Call& call);
+void DelEx(const Call& call);
 
 // string_commands.cc
 void Incr(const Call& call);
@@ -84,6 +85,7 @@ void Reset(const Call& call);
 void Quit(const Call& call);
 void Ping(const Call& call);
 void Echo(const Call& call);
+void Time(const Call& call);
 
 // load_commands.cc
 void ClientList(const Call& call);

@@ -49,7 +49,6 @@ TransactionPrint::TransactionPrint(std::span<const Operation> steps, Transaction
   Buffer scratch;
   steps_.reserve(steps.size());
   for (const Operation& step : steps) steps_.push_back(HashOf(step, scratch));
-  if (!steps.empty()) group_ = Hash(GroupOf(steps.front().key));
   if (!conditions) return;
   conditions_ = 0;
   for (const Operation& check : *conditions) *conditions_ += HashOf(check, scratch);
@@ -69,10 +68,9 @@ bool TransactionPrint::Repeats(const TransactionPrint& earlier) const {
   return !HasOtherNames(earlier) && outline_.arguments == earlier.outline_.arguments;
 }
 
-bool TransactionPrint::MayRepeat(const TransactionPrint& earlier,
-                                 const WatchList& its_watches) const {
+bool TransactionPrint::MayRepeat(const TransactionPrint& earlier) const {
   return !earlier.outline_.is_whole && !HasOtherConditions(earlier) && !HasOtherNames(earlier) &&
-         group_ == Hash(its_watches.group()) && IsSubsequence(earlier.steps_, steps_);
+         IsSubsequence(earlier.steps_, steps_);
 }
 
 void KeptWatches::Keep(TransactionPrint print, std::shared_ptr<WatchList> watches) {
@@ -80,7 +78,7 @@ void KeptWatches::Keep(TransactionPrint print, std::shared_ptr<WatchList> watche
     return entry.watches->spent() || print.Repeats(entry.print);
   });
   for (Entry& entry : entries_) {
-    if (print.MayRepeat(entry.print, *entry.watches)) entry.lends = false;
+    if (print.MayRepeat(entry.print)) entry.lends = false;
   }
   entries_.push_back({std::move(print), std::move(watches)});
   size_ = 0;
@@ -102,8 +100,7 @@ std::shared_ptr<WatchList> KeptWatches::Find(const TransactionPrint& print) {
     if (entry.watches->expects_resend() && print.Repeats(entry.print)) return entry.watches;
   }
   for (Entry& entry : entries_) {
-    if (!entry.lends || !entry.watches->expects_resend() ||
-        !print.MayRepeat(entry.print, *entry.watches)) {
+    if (!entry.lends || !entry.watches->expects_resend() || !print.MayRepeat(entry.print)) {
       continue;
     }
     if (!entry.lent) entry.lent = std::make_shared<WatchList>(*entry.watches);

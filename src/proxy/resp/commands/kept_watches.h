@@ -32,7 +32,7 @@ class TransactionPrint {
   bool Repeats(const TransactionPrint& earlier) const;
   // Whether it differs at most in commands of the earlier one that were refused unread. Its client
   // may have made those smaller, or it may be another transaction.
-  bool MayRepeat(const TransactionPrint& earlier, const WatchList& its_watches) const;
+  bool MayRepeat(const TransactionPrint& earlier) const;
   bool is_whole() const { return outline_.is_whole; }
   size_t size() const { return steps_.size() * sizeof(uint64_t); }
 
@@ -42,7 +42,6 @@ class TransactionPrint {
 
   // All are hashes.
   std::vector<uint64_t> steps_;
-  uint64_t group_ = 0;
   std::optional<uint64_t> conditions_;  // The same for any order, and 0 for none.
   TransactionOutline outline_;
 };

@@ -92,8 +92,14 @@ void DelIfEq(const Call& call) {
   call.PlanStep({.kind = Kind::kErase,
                  .key = call.words[1],
                  .condition = Condition::kEquals,
-                 .expected = call.words[2]},
+                 .expected = call.words.back()},
                 Shape::kApplied);
+}
+
+void DelEx(const Call& call) {
+  if (call.words.size() == 2) return Del(call);
+  if (call.words.size() == 4 && Is(call.words[2], "ifeq")) return DelIfEq(call);
+  call.Fail("ERR syntax error: the only option of DELEX is IFEQ value");
 }
 
 void Mset(const Call& call) {

@@ -5,13 +5,14 @@
 #include <algorithm>
 
 #include "common/base/numbers.h"
+#include "protocol/wire/secondary_calls.h"
 #include "proxy/resp/syntax/long_reply.h"
 
 namespace weir::resp {
 namespace {
 
-std::string_view ErrorPrefix(Status::Code code) {
-  switch (code) {
+std::string_view ErrorPrefix(Status status) {
+  switch (status.code) {
     case Status::Code::kBusy:
       return "BUSY";
     case Status::Code::kUnknown:
@@ -19,7 +20,7 @@ std::string_view ErrorPrefix(Status::Code code) {
     case Status::Code::kExpired:
       return "EXPIRED";
     case Status::Code::kDenied:
-      return "NOPERM";
+      return status.message == wire::kReadOnly ? "READONLY" : "NOPERM";
     case Status::Code::kCrossGroup:
       return "CROSSSLOT";
     default:
@@ -87,7 +88,7 @@ std::vector<std::string_view> Plan::Keep(std::span<const std::string_view> words
 }
 
 void WriteFailure(Writer reply, Status status) {
-  reply.Error(fmt::format("{} {}", ErrorPrefix(status.code), status.message));
+  reply.Error(fmt::format("{} {}", ErrorPrefix(status), status.message));
 }
 
 void WriteExecFailure(Writer reply, Status status) {

@@ -69,6 +69,7 @@ struct ScanPlan {
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
   std::string feed_cursor;
+  bool with_times = false;
   std::optional<std::string> feed_until;
   uint64_t block_ms = 0;  // What is left of it.
   // Of a range delete: its writes that are under way, and why the first one failed that did.

@@ -80,7 +80,7 @@ bool Request::Recycle() {
   reply.Clear();
   bytes.Clear();
   size = value_count = 0;
-  is_detached = false;
+  is_detached = is_refused = false;
   return held_size() <= kSpareSizeMax;
 }
 

@@ -54,6 +54,7 @@ struct Request {
 
   Buffer bytes;  // What the plan points into, once it is detached.
   bool is_detached = false;
+  bool is_refused = false;  // Its plan was dropped, and its reply says why.
 
   lease::Birth birth;  // Of a write.
 

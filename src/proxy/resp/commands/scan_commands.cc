@@ -96,7 +96,11 @@ void ReadFeed(const Call& call) {
   const Words words = call.words;
   ScanPlan read = {.action = ScanPlan::Action::kReadFeed, .limit = FeedRead().limit};
   if (!Check(call, client::FeedCursor::ParseInterval(words[2], read.bounds))) return;
-  for (size_t i = 3; i < words.size(); i += 2) {
+  for (size_t i = 3; i < words.size(); i += Is(words[i], "withtimes") ? 1 : 2) {
+    if (Is(words[i], "withtimes")) {
+      read.with_times = true;
+      continue;
+    }
     if (i + 1 == words.size()) return FailOption(call, words[i]);
     if (Is(words[i], "block")) {
       if (!ParseNumber(words[i + 1], read.block_ms)) {

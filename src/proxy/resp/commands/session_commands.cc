@@ -156,4 +156,12 @@ void Ping(const Call& call) {
 
 void Echo(const Call& call) { call.reply().Bulk(call.words[1]); }
 
+void Time(const Call& call) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  Writer reply = call.reply();
+  reply.Array(2);
+  reply.Bulk(std::to_string(now / 1s));
+  reply.Bulk(std::to_string(now % 1s / 1us));
+}
+
 }  // namespace weir::resp::handlers

@@ -96,11 +96,6 @@ void Exec(const Call& call) {
   plan.steps.insert(plan.steps.begin(), checks.begin(), checks.end());
   plan.watches = std::move(watches);
   if (plan.empty()) return WriteOutcomes(call.reply(), plan, {});
-  // The store would not check the group of a transaction that only reads: it is sent as an MGET.
-  // One with watches is left to the store, so that a refused WATCH is reported first.
-  if (const Status status = plan.watches ? Status() : wire::Validate(plan.steps); !status.ok()) {
-    return WriteFailure(call.reply(), status);
-  }
   call.request.plan = std::move(plan);
 }
 

@@ -64,10 +64,6 @@ class WatchList {
   bool spent() const {
     return doomed_ || (exec_ended_ && open_watch_count_ == 0 && !expects_resend());
   }
-  // Of its first key.
-  std::string_view group() const {
-    return entries_.empty() ? "" : GroupOf(entries_.begin()->first);
-  }
 
   void AddChecks(std::vector<Operation>& steps) const {
     for (const auto& [key, entry] : entries_) {

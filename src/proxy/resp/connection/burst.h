@@ -8,6 +8,8 @@ namespace weir::resp {
 // that they are loading, so this has to tell.
 class Burst {
  public:
+  static constexpr size_t kLongCount = 128;
+
   void Add(bool writes, size_t size) {
     size_ += size;
     read_count_ += writes ? 0 : 1;
@@ -27,7 +29,6 @@ class Burst {
  private:
   static constexpr size_t kCountMax = 1024;
   static constexpr size_t kCommandsPerRead = 64;
-  static constexpr size_t kLongCount = 128;
   static constexpr size_t kLongSize = 16 * kKiB;
 
   // Older commands count less and less.

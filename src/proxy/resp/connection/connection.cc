@@ -39,6 +39,11 @@ constexpr size_t kUsualSize = 128;
 constexpr size_t kWarmingSize = 4 * kKiB;
 constexpr size_t kPrefetchDistance = kKiB;
 
+// In a lease's length: replies from the reserve, and looks at what has arrived. TCP may acknowledge
+// only every second reply, or only after 40 ms.
+constexpr int kReplyCount = 6;
+constexpr int kLookCount = 12;
+
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
@@ -58,7 +63,9 @@ constexpr Duration kStopWritePatience = 14s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
 constexpr std::string_view kTooManyReads = "BUSY too many reads are waiting on this node";
-constexpr std::string_view kFenced = "BUSY the node lost its lease, perhaps after this was sent";
+constexpr std::string_view kFenced =
+    "BUSY the node lost its lease, perhaps after this was sent: it stalled, or too few memory "
+    "nodes answer it";
 
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
 Counter malformed_total("weir_resp_malformed_total",
@@ -120,7 +127,10 @@ size_t Connection::OnData(std::string_view bytes) {
   }
   const bool was_idle = wait_ == Wait::kInput && input_.empty() && pipeline_.empty() && !reserve_;
   const Instant arrival = fence_.OnReceived(bytes, next_start_);
-  if (was_idle) pipeline_.progress().Excuse(arrival);
+  if (was_idle) {
+    receipts_.Forget();
+    pipeline_.progress().Excuse(arrival);
+  }
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();
@@ -129,7 +139,7 @@ size_t Connection::OnData(std::string_view bytes) {
   if (wait_ == Wait::kInput && input_.empty()) {
     if (was_idle) {
       burst_ = {};
-      replies_renew_ = false;
+      replies_renew_ = load_has_waited_ = false;
     }
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
@@ -161,29 +171,49 @@ void Connection::OnCalled() {
 
 void Connection::OnReplies() {
   if (reserve_) {
-    if (!std::exchange(reserve_has_grown_, true)) reserve_timer_.Within(0ns);
+    reserve_review_.Schedule();
   } else if (replies_renew_) {
-    pipeline_.progress().Note(shared_.loop.now());
+    AwaitReceipt();
   }
+}
+
+void Connection::AwaitReceipt() {
+  if (!stream_ || shared_.options.origin == nullptr) return;
+  receipts_.OnReplies(shared_.loop.now());
+  if (receipts_.awaits_any()) receipts_timer_.Within(pipeline_.progress().length() / kLookCount);
+}
+
+void Connection::CollectReceipts() {
+  const Instant now = shared_.loop.now();
+  const Duration length = pipeline_.progress().length();
+  receipts_.Collect(now);
+  if (receipts_.awaits_any() && (!pipeline_.empty() || now < receipts_.replied_at() + length))
+    receipts_timer_.After(length / kLookCount);
+}
+
+size_t Connection::ReserveCount() const {
+  if (stop_began_ || shared_.options.origin == nullptr || !replies_renew_) return 0;
+  if (load_has_waited_ && IsBulk() &&
+      (!pipeline_.empty() || (wait_ != Wait::kInput && !session_.quitting && HasRoom()))) {
+    return ReplyReserve::kLoadCount;
+  }
+  return pipeline_.size() >= Burst::kLongCount ? ReplyReserve::kDeepCount : 0;
 }
 
 void Connection::ReleaseReserve() {
   if (!reserve_) return;
-  reserve_has_grown_ = false;
-  lease::Progress& progress = pipeline_.progress();
-  const Duration spacing = std::min<Duration>(progress.length() / 3, 1s);
-  const bool is_needed =
-      !stop_began_ && IsBulk() &&
-      (!pipeline_.empty() || (wait_ != Wait::kInput && !session_.quitting && HasRoom()));
-  const bool is_due = shared_.loop.now() >= progress.last() + spacing && reserve_->count() > 0;
-  const size_t kept_count = std::min(ReplyReserve::kCount, reserve_->count() - (is_due ? 1 : 0));
-  if (reserve_->Release(is_needed ? kept_count : 0, stream_->Output()))
-    progress.Note(shared_.loop.now());
-  if (!is_needed) {
+  const Duration spacing = std::min<Duration>(pipeline_.progress().length() / kReplyCount, 1s);
+  const size_t wanted_count = ReserveCount();
+  const bool is_due =
+      shared_.loop.now() >= receipts_.replied_at() + spacing && reserve_->count() > 0;
+  const size_t kept_count = std::min(wanted_count, reserve_->count() - (is_due ? 1 : 0));
+  if (reserve_->Release(kept_count, stream_->Output())) AwaitReceipt();
+  if (wanted_count == 0) {
     reserve_.reset();
+    load_has_waited_ = false;
     if (session_.quitting || stop_began_ || AwaitsReader()) ReviewSoon();
   } else if (reserve_->count() > 0) {
-    reserve_timer_.At(progress.last() + spacing);
+    reserve_timer_.NoLaterThan(receipts_.replied_at() + spacing);
   }
 }
 
@@ -346,6 +376,7 @@ void Connection::SubmitHeldReplies() {
 void Connection::RefuseNext(std::string_view error) {
   next_->OnEnded(Status::Code::kBusy);
   next_->plan.Clear();
+  next_->is_refused = true;
   if (!next_->bytes.empty()) next_->bytes = Buffer();
   next_->writer().Error(error);
   Submit(std::move(next_));
@@ -358,10 +389,10 @@ void Connection::SubmitError(std::string_view error, std::string_view command_na
 }
 
 void Connection::AfterCommands() {
-  const bool is_load = JudgeBurst();
+  if (JudgeBurst() && wait_ != Wait::kInput) load_has_waited_ = true;
   if (reserve_) {
-    reserve_timer_.Within(0ns);
-  } else if (is_load && wait_ != Wait::kInput && shared_.options.origin && !stop_began_) {
+    reserve_review_.Schedule();
+  } else if (ReserveCount() > 0) {
     reserve_.emplace();
   }
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
@@ -430,7 +461,8 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent();
+         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent() +
+         (reserve_ ? reserve_->held_size() : 0);
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -575,6 +607,7 @@ void Connection::Close() {
   fence_.OnClosed();
   stream_.reset();
   reserve_.reset();
+  receipts_.Forget();
   replies_renew_ = false;
   session_.quitting = true;
   session_.transaction.reset();

@@ -11,6 +11,7 @@
 #include "proxy/resp/connection/held_replies.h"
 #include "proxy/resp/connection/input_fence.h"
 #include "proxy/resp/connection/pipeline.h"
+#include "proxy/resp/connection/receipts.h"
 #include "proxy/resp/connection/reply_reserve.h"
 #include "proxy/resp/syntax/parser.h"
 
@@ -91,7 +92,11 @@ class Connection final : io::Stream::Receiver,
   bool IsBulk() const;
   // True if it is a bulk load.
   bool JudgeBurst();
+  // How many replies to keep back now.
+  size_t ReserveCount() const;
   void ReleaseReserve();
+  void AwaitReceipt();
+  void CollectReceipts();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit, size_t load);
   void Submit(std::unique_ptr<Request> request, size_t load = 0);
@@ -127,7 +132,10 @@ class Connection final : io::Stream::Receiver,
   Pipeline pipeline_;
   HeldReplies held_replies_{shared_.loop, [this] { SubmitHeldReplies(); }};
   Buffer discarded_;
-  std::optional<ReplyReserve> reserve_;  // While it is a load that has had to wait.
+  Receipts receipts_{dynamic_cast<const io::Outflow*>(stream_.get()), pipeline_.progress()};
+  io::Timer receipts_timer_{shared_.loop, [this] { CollectReceipts(); }};
+  std::optional<ReplyReserve> reserve_;
+  io::Deferred reserve_review_{shared_.loop, [this] { ReleaseReserve(); }};
   io::Timer reserve_timer_{shared_.loop, [this] { ReleaseReserve(); }};
 
   ByteQueue input_;
@@ -146,7 +154,7 @@ class Connection final : io::Stream::Receiver,
   Burst burst_;
   Wait wait_ = Wait::kInput;
   bool replies_renew_ = false;  // The writes of a short burst are never born anew.
-  bool reserve_has_grown_ = false;
+  bool load_has_waited_ = false;
   bool input_ended_ = false;
   bool dismissed_ = false;
   bool output_ended_ = false;

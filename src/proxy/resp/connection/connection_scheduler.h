@@ -4,6 +4,7 @@
 
 #include "common/io/loop/loop.h"
 #include "common/rpc/overload.h"
+#include "proxy/resp/connection/limit_watch.h"
 
 namespace weir::resp {
 
@@ -95,6 +96,7 @@ class ConnectionScheduler {
 
   // Active while the lane's connections are being refused: see Backlog.
   rpc::Overload& overload() { return overload_; }
+  LimitWatch& limit_watch() { return limit_watch_; }
 
   // For a connection that has so many commands unanswered. If not, their answers will call it.
   bool HasRoomBeside(size_t own_count) const {
@@ -140,6 +142,7 @@ class ConnectionScheduler {
   size_t first_value_size_ = 0;
   Instant first_value_expiry_;
   rpc::Overload overload_;
+  LimitWatch limit_watch_;
   // Only large reads wait for room, and their clients expect them to take a while.
   rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <algorithm>
+
 #include "proxy/resp/test_rig.h"
 
 namespace weir::resp {
@@ -12,7 +14,8 @@ using testing::ElementsAre;
 using testing::Pair;
 
 constexpr std::string_view kRefusal =
-    "-BUSY the node lost its lease, perhaps after this was sent\r\n";
+    "-BUSY the node lost its lease, perhaps after this was sent: it stalled, or too few memory "
+    "nodes answer it\r\n";
 
 // Unless `is_contended_` is cleared, the store refuses old writes, in the port's own words.
 class Fence : public testing::Test {
@@ -307,6 +310,46 @@ TEST_F(Fence, ALoadsClientKeepsHearingRepliesDuringAStall) {
     EXPECT_EQ(std::exchange(peer_->received, "").size(), kCount * 5);
     EXPECT_EQ(longest_silence < 90ms, stall == 2s);
     EXPECT_EQ(late_count == 0, stall == 2s);
+  }
+}
+
+TEST_F(Fence, ADeepPipelineStaysInTimeBehindOneSlowAnswerForAWhile) {
+  constexpr int kAheadCount = 30;
+  struct Case {
+    int behind_count;
+    Duration stall;
+    bool is_in_time;
+  };
+  // Until it has seen small values, a connection sends few lookups at once.
+  for (int count = 0; count < 12; ++count) Ask("GET k\r\n");
+  for (const auto [behind_count, stall, is_in_time] :
+       {Case{200, 300ms, true}, Case{200, 600ms, false}, Case{120, 100ms, false}}) {
+    Duration age{};
+    rig_.store.admit_write = [&] {
+      age = rig_.loop.now() - RenewedBirth();
+      return Status{};
+    };
+    for (int count = 0; count < kAheadCount; ++count)
+      peer_->unsent.Append(fmt::format("GET ahead{}\r\n", count));
+    peer_->unsent.Append("GET slow\r\nSET slow v\r\nDEL slow\r\n");
+    for (int count = 0; count < behind_count; ++count)
+      peer_->unsent.Append(fmt::format("GET behind{}\r\n", count));
+    rig_.Turn(1ms);
+    ASSERT_EQ(rig_.store.pending_count(), kAheadCount + 1 + behind_count);
+    for (int step = 0; step < 2 * kAheadCount; ++step) rig_.store.Step(0);
+    Instant heard = rig_.loop.now();
+    Duration longest_silence{};
+    for (const Instant end = heard + stall; rig_.loop.now() < end;) {
+      const size_t size_before = peer_->received.size();
+      rig_.Turn(1ms);
+      if (peer_->received.size() > size_before) heard = rig_.loop.now();
+      longest_silence = std::max(longest_silence, rig_.loop.now() - heard);
+    }
+    Run(10ms);
+    EXPECT_EQ(std::ranges::count(std::exchange(peer_->received, ""), '\n'),
+              kAheadCount + 3 + behind_count);
+    EXPECT_EQ(longest_silence < 90ms, is_in_time) << behind_count << " " << stall / 1ms;
+    EXPECT_EQ(age < 90ms, is_in_time) << behind_count << " " << stall / 1ms;
   }
 }
 

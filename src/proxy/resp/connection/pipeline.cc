@@ -142,6 +142,7 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
   if (slot.is_scan()) ++scan_count_;
   if (window_.size() > kStragglerDistance) ExcuseStraggler();
   if (slot.follows) {
+    for (const Number other : predecessors) window_.at(other).followed = true;
     Review(followers_.emplace_back(number, std::move(predecessors)));
     if (slot.state == State::kWaiting) followers_total.Add();
   } else {
@@ -163,17 +164,19 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
 void Pipeline::SubmitReply(std::unique_ptr<Request> request) {
   const Number number = window_.end_number();
   Window::Numbers none;
-  window_.Push(*request, none).state = State::kDone;
+  Slot& slot = window_.Push(*request, none);
+  slot.state = State::kDone;
+  slot.failed = request->is_refused;
+  if (!slot.failed) ++planless_count_;
   window_.KeepReply(number, request->reply);
   requests_.Return(std::move(request));
-  ++planless_count_;
   if (window_.size() == 1) Retire();
 }
 
 // Otherwise the commands of one slow owner would fill the flight, and stop those of all others.
 void Pipeline::ExcuseStraggler() {
   const Number number = window_.end_number() - 1 - kStragglerDistance;
-  if (window_.IsSettled(number) || IsLimited()) return;
+  if (window_.IsSettled(number) || IsLimited() || loop_.now() < overloaded_until_) return;
   Slot& slot = window_.at(number);
   if (slot.state != State::kSent || slot.straggles || slot.load > ConnectionScheduler::kSmallLoad)
     return;
@@ -222,19 +225,25 @@ size_t Pipeline::LoadOf(const Request& request) const {
 }
 
 void Pipeline::Advance() {
+  if (std::exchange(followers_may_move_, false) && !ReviewFollowers()) {
+    followers_may_move_ = true;
+    advance_timer_.After(0ns);
+  } else {
+    Retire();
+  }
+  sink_.OnProgress();
+}
+
+bool Pipeline::ReviewFollowers() {
   const size_t held_size_max = window_.held_size() + kTurnCopySizeMax;
   for (size_t index = 0; index < followers_.size(); ++index) {
     if (index + kLookahead < followers_.size())
       window_.Prefetch(followers_[index + kLookahead].number);
-    if (window_.held_size() > held_size_max) {
-      advance_timer_.After(0ns);
-      return sink_.OnProgress();
-    }
+    if (window_.held_size() > held_size_max) return false;
     Review(followers_[index]);
   }
   std::erase_if(followers_, [](const Follower& follower) { return follower.predecessors.empty(); });
-  Retire();
-  sink_.OnProgress();
+  return true;
 }
 
 void Pipeline::Review(Follower& follower) {
@@ -332,6 +341,8 @@ bool Pipeline::WasGivenUp(Number number) {
 }
 
 bool Pipeline::LetsWritesPass(Number number) const {
+  // The store orders transactions across groups only within a party.
+  if (number < party_since_) return false;
   const Slot& slot = window_.at(number);
   // Once the leader has failed, the riders ahead of this one may be reading the store.
   if (slot.state == State::kRiding) {
@@ -443,6 +454,7 @@ void Pipeline::ChangeParty() {
   const bool was_patient = patient_;
   SetPatient(false);
   party_ = loop_.Random();
+  party_since_ = window_.end_number();
   SetPatient(was_patient);
 }
 
@@ -490,6 +502,7 @@ void Pipeline::OnRead(uint64_t tag, Status status, Value value, const wire::Stam
   const wire::Stamp ahead_at = std::exchange(read.read_at, status.ok() ? at : wire::Stamp());
   const bool was_early = read.sent_early;
   read.sent_early = false;
+  followers_may_move_ |= was_early;
   if (was_early && (status.ok() || needs_transaction)) {
     if (read.follows && status.ok() && value.value_or("").size() <= Window::kSmallReplySize) {
       const Outcome outcome = OutcomeOf(value);
@@ -580,7 +593,12 @@ Status Pipeline::BeginAnswer(Slot& slot, Status status) {
     if (patient_) load_limit_.OnRefusal(load_);
   } else if (slot.in_flight) {
     load_limit_.NoteDelay(loop_.now(), delay);
-    if (IsLimited()) load_limit_.OnAnswer(delay, slot.load, load_);
+    const bool is_limited = IsLimited();
+    if (!patient_) {
+      connection_scheduler_.limit_watch().CountAnswer(loop_.now(),
+                                                      is_limited && !load_limit_.HasRoom(load_));
+    }
+    if (is_limited) load_limit_.OnAnswer(delay, slot.load, load_);
   }
   slot.failed = !status.ok();
   if (status.code == Status::Code::kUnknown) {
@@ -644,6 +662,7 @@ void Pipeline::Finish(Number number) {
   slot.state = State::kDone;
   slot.sent_early = false;
   if (!slot.follows) window_.OnSettled(number);
+  followers_may_move_ |= slot.followed || slot.follows;
   --unanswered_count_;
   if (slot.straggles) --straggler_count_;
   if (slot.is_scan()) --scan_count_;
@@ -712,7 +731,8 @@ void Pipeline::Retire() {
     }
     copied_size += sizeof(Slot) + slot.reply_size;
     if (reserve != nullptr) reserve->EndReply();
-    slot.planned ? CountWait(slot, loop_.now()) : void(--planless_count_);
+    if (slot.planned) CountWait(slot, loop_.now());
+    if (!slot.planned && !slot.failed) --planless_count_;
     if (slot.request && slot.given_up) {
       waiting_size_ -= slot.request->counted_size;
       given_up_.push_back(std::move(slot.request));

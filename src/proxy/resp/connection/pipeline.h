@@ -108,7 +108,7 @@ class Pipeline final : client::Completion {
   // when its turn comes.
   void OnOverload() {
     Limit();
-    overloaded_until_ = limited_until_;
+    overloaded_until_ = loop_.now() + kOverloadTime;
   }
 
   // What a request would add to the load: see ConnectionScheduler.
@@ -138,25 +138,30 @@ class Pipeline final : client::Completion {
   static constexpr size_t kRequestCountMax = 4096;
   static constexpr size_t kScanCountMax = 256;
   static constexpr size_t kLoadMax = 2 * kMiB;
+  static constexpr Duration kOverloadTime = 400ms;
 
   struct Follower {
     Number number = 0;
     Window::Numbers predecessors;  // Those that have not settled.
   };
 
+  bool MayLimit() const { return connection_scheduler_.limit_watch().allows_limits(loop_.now()); }
   void Limit() {
+    if (!MayLimit()) return;
     if (!patient_ && loop_.now() >= limited_until_) load_limit_.StartFrom(load_);
-    limited_until_ = loop_.now() + 400ms;
+    limited_until_ = loop_.now() + kOverloadTime;
   }
   // Beside an overloaded connection the limit applies too, but not to a modest one.
   bool IsLimited() const {
-    return patient_ || (loop_.now() < limited_until_ &&
+    return patient_ || (loop_.now() < limited_until_ && MayLimit() &&
                         (loop_.now() < overloaded_until_ ||
                          unanswered_count_ >= ConnectionScheduler::kModestCount));
   }
   void SubmitReply(std::unique_ptr<Request> request);
   void ExcuseStraggler();
   void Advance();
+  // False if the rest must wait for the next turn.
+  bool ReviewFollowers();
   void Review(Follower& follower);
   std::optional<std::string_view> RefusalOf(const Slot& follower) const;
   void BeginOrRefuse(Number number);
@@ -232,12 +237,15 @@ class Pipeline final : client::Completion {
 
   // Its own requests do not count against its late writes, as they are ordered here.
   uint64_t party_ = loop_.Random();
+  Number party_since_ = 0;  // Earlier commands may have been sent for another.
   lease::Progress progress_{options_.origin != nullptr ? options_.origin->lease_periods.length()
                                                        : 0ns};
   Window window_{party_};
   // In order. Nothing is retired before they have been reviewed, so a rider's leader is always
   // there.
   std::vector<Follower> followers_;
+  // A hot key may have thousands, and most answers concern none of them.
+  bool followers_may_move_ = false;
   Number run_start_ = 0;           // The SETs from here on still have their values.
   std::vector<Number> kept_puts_;  // Those of them that have their requests too.
   uint32_t batch_ = 0;
@@ -254,7 +262,9 @@ class Pipeline final : client::Completion {
   size_t unanswered_count_ = 0;
   size_t scan_count_ = 0;       // Of those.
   size_t straggler_count_ = 0;  // Likewise.
-  size_t planless_count_ = 0;   // In the window. The store does not pace those.
+  // In the window. The store does not pace those. Refusals are left out, or they would take the
+  // room of the commands that can be served.
+  size_t planless_count_ = 0;
   size_t expected_size_ = 0;
   size_t waiting_size_ = 0;
   size_t load_ = 0;

@@ -229,7 +229,8 @@ void Pipeline::ReadFeed(Request& request) {
           return ReadFeed(request);
         }
         if (wait_ms > 0) arrived = now;
-        OnAnswer(request, status, [&](Writer reply) { WriteFeedPage(reply, page); });
+        OnAnswer(request, status,
+                 [&](Writer reply) { WriteFeedPage(reply, page, asked.with_times); });
       });
 }
 

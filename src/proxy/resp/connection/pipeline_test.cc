@@ -122,6 +122,16 @@ TEST(Pipeline, ReadsTheStoreBehindAFailedSetUnlessALaterOneHasGone) {
             "-BUSY full\r\n-BUSY the write ahead of this read failed\r\n+OK\r\n" + Bulk("2"));
 }
 
+TEST(Pipeline, AfterAnUnknownOutcomeAWritePassesNoneFromBefore) {
+  Rig rig;
+  rig.Send("SET other 1\nSET k 1\n");
+  rig.store.Step(0, {Status::Code::kUnknown, "no answer"});
+  rig.store.Step(0);
+  rig.Send("SET k 2\nSET j 1\nSET j 2\n");
+  EXPECT_EQ(rig.store.pending_count(), 3);
+  EXPECT_THAT(rig.Ask("GET k\n"), EndsWith("+OK\r\n+OK\r\n+OK\r\n+OK\r\n" + Bulk("2")));
+}
+
 // Copying the large values takes several turns, and the DEL arrives between two of them.
 TEST(Pipeline, AWriteWaitsForTheGetsBehindASetThatHasFailed) {
   Rig rig;

@@ -1,24 +1,30 @@
 #pragma once
 
+#include <utility>
+
 #include "common/base/buffer.h"
 #include "common/base/fifo.h"
 
 namespace weir::resp {
 
-// The latest replies to a bulk load, which are kept back to be sent one by one during a stall.
+// The latest replies to a long pipeline, which are kept back to be sent one by one during a stall.
 //
-// A load's writes stay in time only while its client hears replies: see lease::Progress. A slow
-// disk may well let no write commit for longer than that, and stock tools send nothing again.
+// Its writes stay in time only while its client hears replies: see lease::Progress. Replies leave
+// in order, so one slow owner or disk would make all of them late.
 class ReplyReserve {
  public:
-  // At three replies in a lease's length, that lasts for about four seconds.
-  static constexpr size_t kCount = 128;
+  // At six replies in a lease's length, that lasts for about four seconds. Stock tools send
+  // nothing again.
+  static constexpr size_t kLoadCount = 256;
+  // And that for a quarter of one. Each makes a busy connection's replies wait for one more
+  // command.
+  static constexpr size_t kDeepCount = 16;
 
   Buffer& output() { return bytes_; }
   void EndReply() { ends_.Push(released_size_ + bytes_.size()); }
 
   size_t count() const { return ends_.size(); }
-  size_t size() const { return bytes_.size(); }
+  size_t held_size() const { return bytes_.capacity(); }
 
   // Moves all but the last `kept_count` replies, and more if those are large. False if none moved.
   bool Release(size_t kept_count, Buffer& to) {
@@ -29,11 +35,13 @@ class ReplyReserve {
     if (size == 0) return false;
     to.Append(bytes_.view().substr(0, size));
     bytes_.Consume(size);
+    if (bytes_.capacity() > kCapacityMax) bytes_.Append(std::exchange(bytes_, Buffer()).view());
     return true;
   }
 
  private:
   static constexpr size_t kSizeMax = 16 * kKiB;
+  static constexpr size_t kCapacityMax = 256 * kKiB;
 
   Buffer bytes_;
   uint64_t released_size_ = 0;

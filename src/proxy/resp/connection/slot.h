@@ -64,10 +64,11 @@ struct alignas(64) Slot {
   State state : 3 = State::kWaiting;
   Reply reply : 3 = Reply::kNone;
   Protocol protocol : 2 = Protocol::kResp2;
-  bool planned : 1 = false;  // It needs the store.
-  bool simple : 1 = false;   // One command on one key, whose reply follows from its shape.
-  bool watches : 1 = false;  // It is a WATCH.
-  bool follows : 1 = false;  // Its fate still depends on earlier commands.
+  bool planned : 1 = false;   // It needs the store.
+  bool simple : 1 = false;    // One command on one key, whose reply follows from its shape.
+  bool watches : 1 = false;   // It is a WATCH.
+  bool follows : 1 = false;   // Its fate still depends on earlier commands.
+  bool followed : 1 = false;  // It is, or was, a later one's predecessor.
   bool failed : 1 = false;
   bool ridden : 1 = false;
   bool overtaken : 1 = false;   // A later write was sent past this one's riders.

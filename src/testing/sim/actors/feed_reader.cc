@@ -17,16 +17,17 @@ Counter expiries("weir_sim_feed_expiries_total", "Simulated feeds that had to be
 
 }  // namespace
 
-FeedReader::FeedReader(Network& network, const Settings& settings, const History& history,
+FeedReader::FeedReader(Network& network, const Settings& settings, const Recorder& recorder,
                        std::function<bool()> may_expire)
     : Node(network, settings, "feed-reader"),
-      history_(history),
+      recorder_(recorder),
       may_expire_(std::move(may_expire)),
       absence_max_(chance().Spread(settings.storm_length / 50, 4 * settings.storm_length)),
       // A snapshot keeps its ranges from being joined.
       comparison_odds_(chance().OneIn(2) ? 0 : chance().Spread(2, 32)),
       loop_(process_.emplace(network, host_).AddLoop()),
       timer_(loop_, [this] { Step(); }) {
+  const History& history = recorder.history();
   const size_t first = chance().OneIn(3) ? chance().Below(history.keys.size() - 1) : 0;
   if (first > 0) got_.interval.start = history.keys[first];
   if (chance().OneIn(3)) {
@@ -120,16 +121,16 @@ void FeedReader::Read(const std::optional<std::string>& until) {
 
 void FeedReader::OnPage(const FeedPage& page, uint64_t limit) {
   world().Note("the feed gives {} changes", page.changes.size());
-  const size_t count_before = got_.transactions.size();
-  bool is_between = true;
+  const size_t count_before = got_.batches.size();
   for (const Change& change : page.changes) {
-    if (std::exchange(is_between, change.ends_transaction)) got_.transactions.emplace_back();
+    if (std::exchange(is_between_batches_, change.ends_transaction)) got_.batches.emplace_back();
     Apply(change);
   }
   changes.Add(page.changes.size());
-  if (!is_between) world().Fail("a page of the feed ends inside a transaction");
+  if (!is_between_batches_ && (page.caught_up || settings_.linked_group_count == 1))
+    world().Fail("a page of the feed ends inside a transaction");
   if (page.changes.empty() && !page.caught_up) world().Fail("an empty page is not at the end");
-  if (page.changes.size() > limit && got_.transactions.size() > count_before + 1) {
+  if (page.changes.size() > limit && got_.batches.size() > count_before + 1) {
     world().Fail("a page of the feed is over its limit");
   }
   cursor_ = page.cursor;
@@ -141,10 +142,9 @@ void FeedReader::Apply(const Change& change) {
   if (change.kind == Change::Kind::kErase) {
     rows_.erase(key);
   } else if (change.kind == Change::Kind::kPut) {
-    rows_[key] = {std::string(change.value), change.expires_at_ms};
+    Keep(key, change.value, change.expires_at_ms);
     if (change.expires_at_ms != 0 || TallyKind(key)) return;
-    std::from_chars(change.value.begin(), change.value.end(),
-                    got_.transactions.back().emplace_back());
+    std::from_chars(change.value.begin(), change.value.end(), got_.batches.back().emplace_back());
   } else {
     const Bounds keys{key, std::string(change.end)};
     for (auto row = rows_.lower_bound(key); row != rows_.end() && keys.Contains(row->first);) {
@@ -157,6 +157,19 @@ void FeedReader::Apply(const Change& change) {
   }
 }
 
+void FeedReader::Keep(const std::string& key, std::string_view value,
+                      std::optional<int64_t> deadline) {
+  const Kept old = std::exchange(rows_[key], {std::string(value), deadline});
+  const std::optional<Operation::Kind> kind = TallyKind(key);
+  if (!kind) return;
+  const uint64_t old_bits = ReadTally(*kind, old.value).value_or(0);
+  const uint64_t bits = ReadTally(*kind, value).value_or(0);
+  if ((old_bits & ~bits) != 0) world().Fail("the feed takes an addition back from " + key);
+  const KeyId id = std::ranges::lower_bound(history_.keys, key) - history_.keys.begin();
+  for (const ValueId addition : WritesShownBy(TallyValue(id, bits & ~old_bits)))
+    got_.batches.back().push_back(addition);
+}
+
 void FeedReader::ScanSnapshot(const std::string& cursor) {
   store_->Scan({.start = got_.interval.start, .end = got_.interval.end, .snapshot = snapshot_},
                [this, cursor](Status status, std::span<const Row> rows) {
@@ -164,9 +177,11 @@ void FeedReader::ScanSnapshot(const std::string& cursor) {
                  if (cursor_.empty()) {
                    cursor_ = cursor;
                    rows_.clear();
-                   for (const auto& [key, value] : rows) rows_[std::string(key)].value = value;
+                   got_.batches = {{}};
+                   is_between_batches_ = true;
+                   for (const auto& [key, value] : rows)
+                     Keep(std::string(key), value, std::nullopt);
                    got_.first_call = history_.calls.size();
-                   got_.transactions.clear();
                  } else {
                    Compare(rows);
                  }
@@ -187,6 +202,7 @@ void FeedReader::Compare(std::span<const Row> rows) {
   comparisons.Add();
   if (!is_last_snapshot_) return;
   done_ = true;
+  got_.has_loss = recorder_.has_loss();
   if (const absl::Status status = CheckFeed(history_, got_); !status.ok()) {
     world().Fail(std::string(status.message()));
   }

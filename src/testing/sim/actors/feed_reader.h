@@ -2,6 +2,7 @@
 
 #include "client/reads/lasting_snapshot.h"
 #include "testing/sim/checks/check_feed.h"
+#include "testing/sim/checks/recorder.h"
 #include "testing/sim/world/nodes.h"
 #include "weir/store.h"
 
@@ -12,7 +13,7 @@ namespace weir::sim {
 class FeedReader final : public Node {
  public:
   // `may_expire` says whether the faults so far may have cost the feed its log.
-  FeedReader(Network& network, const Settings& settings, const History& history,
+  FeedReader(Network& network, const Settings& settings, const Recorder& recorder,
              std::function<bool()> may_expire);
 
   // It compares once more, judges all that it got against the history, and is then done.
@@ -47,11 +48,13 @@ class FeedReader final : public Node {
   void Read(const std::optional<std::string>& until);
   void OnPage(const FeedPage& page, uint64_t limit);
   void Apply(const Change& change);
+  void Keep(const std::string& key, std::string_view value, std::optional<int64_t> deadline);
   void ScanSnapshot(const std::string& cursor);
   void Compare(std::span<const Row> rows);
   Chance& chance() { return world().chance(); }
 
-  const History& history_;
+  const Recorder& recorder_;
+  const History& history_ = recorder_.history();
   const std::function<bool()> may_expire_;
   const Duration absence_max_;
   const uint64_t comparison_odds_;
@@ -64,6 +67,7 @@ class FeedReader final : public Node {
   std::string cursor_;    // Empty until it has its first rows.
   std::map<std::string, Kept, std::less<>> rows_;
   FeedHistory got_;
+  bool is_between_batches_ = true;
   bool finishing_ = false;
   bool is_last_snapshot_ = false;
   bool done_ = false;

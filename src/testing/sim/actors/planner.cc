@@ -109,6 +109,9 @@ Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
 
 void Planner::StartCompute(ComputeNode& node, bool with_routes) {
   node.Start();
+  // A real node reads the level before it serves. The other runs let it rise later, as in an
+  // upgrade.
+  if (settings_.wallet_count > 0) node.directory()->RaiseLevel(settings_.level);
   world().After(world().chance().Spread(1us, period()), [this, &node] {
     if (node.directory() == nullptr) return;
     for (const auto& peer : cluster_.memories) {
@@ -430,8 +433,12 @@ void Planner::FreeSpentNotes() {
     all[memory.name()] = &inventories_.at(memory.name());
   }
   std::map<std::string, uint64_t> marked_ends;
-  for (const auto& node : cluster_.memories)
+  for (const auto& node : cluster_.memories) {
+    // At other times, regular marks would only make old disks easier to notice.
+    if (spent_notes_.awaits_marks() && node->service() != nullptr && world().chance().OneIn(3))
+      node->LeaveRegularMark();
     marked_ends[node->name()] = node->mark().journal_durable_end;
+  }
   const quorum::SpentNotes::ByNode spent =
       spent_notes_.Find(all, [&](const std::string& node) { return marked_ends.at(node); });
   for (Memory& memory : memories_) {

@@ -1,9 +1,16 @@
 #include "testing/sim/actors/workload.h"
 
 #include "client/router.h"
+#include "common/base/lists.h"
 #include "testing/sim/scenarios/tally.h"
 
 namespace weir::sim {
+namespace {
+
+// Only one party's transactions across groups keep their order. This one never reads.
+constexpr uint64_t kChainParty = 100;
+
+}  // namespace
 
 KeySpace::KeySpace(const Settings& settings, Chance& chance)
     : has_deadlines(chance.OneIn(2)), has_clears(chance.OneIn(2)) {
@@ -18,12 +25,26 @@ KeySpace::KeySpace(const Settings& settings, Chance& chance)
       members.push_back(keys.size());
       keys.push_back(fmt::format("{:02}{{g}}{}", group, member));
     }
-    if (chance.OneIn(3)) continue;
-    const auto kind = static_cast<Operation::Kind>(static_cast<int>(Operation::Kind::kIncrement) +
-                                                   chance.Below(4));
-    tallies[members.front()] = keys.size();
-    keys.push_back(TallyName(GroupOf(keys.back()), kind));
+    if (!chance.OneIn(3)) {
+      const auto kind = static_cast<Operation::Kind>(static_cast<int>(Operation::Kind::kIncrement) +
+                                                     chance.Below(4));
+      tallies[members.front()] = keys.size();
+      keys.push_back(TallyName(GroupOf(keys.back()), kind));
+    }
+    for (size_t index = 0; index < settings.wallet_count; ++index) {
+      wallets[members.front()].push_back(keys.size());
+      keys.push_back(WalletName(GroupOf(keys.back()), index));
+    }
   }
+  linked_set_count = (shared_groups.size() - 1) / settings.linked_group_count + 1;
+}
+
+// A set's groups lie far apart, so that splits part them.
+const std::vector<KeyId>& KeySpace::PickLinked(const std::vector<KeyId>& group,
+                                               Chance& chance) const {
+  const size_t first = (&group - shared_groups.data()) % linked_set_count;
+  const size_t count = (shared_groups.size() - 1 - first) / linked_set_count + 1;
+  return shared_groups[first + chance.Below(count) * linked_set_count];
 }
 
 Client::Client(Network& network, const Settings& settings, const KeySpace& space,
@@ -107,16 +128,22 @@ const std::vector<KeyId>& Client::PickGroup() {
 
 // A connection's read does not count against its own writes. So it is sent only once those have
 // been answered, and under a new party if one of them may yet land.
-Recorder::Caller Client::NewCall(std::function<void()> then, bool writes) {
+Recorder::Caller Client::NewCall(std::function<void()> then, bool writes,
+                                 std::optional<uint64_t> party) {
   ++in_flight_;
   std::function<void()> end = [this, then = std::move(then)] {
     --in_flight_;
     then();
   };
-  if (!front_end_) return {*store_, identity_, std::move(end)};
+  if (!front_end_) {
+    if (!party) party = settings_.linked_group_count > 1 ? chance().Spread(1, 16) : 0;
+    store_->ActFor(*party);
+    return {*store_, identity_, std::move(end), std::nullopt, *party};
+  }
   front_end_->Stamp();
   Connection& connection = connections_[chance().Below(connections_.size())];
-  store_->ActFor(writes || connection.open_count == 0 ? connection.party : loop_->Random());
+  if (!party) party = writes || connection.open_count == 0 ? connection.party : loop_->Random();
+  store_->ActFor(*party);
   ++connection.open_count;
   return {*store_, identity_,
           [this, &connection, end = std::move(end), index = recorder_.history().calls.size()] {
@@ -125,7 +152,7 @@ Recorder::Caller Client::NewCall(std::function<void()> then, bool writes) {
               connection.party = loop_->Random();
             end();
           },
-          lease_length()};
+          lease_length(), *party};
 }
 
 Step Client::Put(KeyId key) {
@@ -140,6 +167,7 @@ void Client::Issue(const std::vector<KeyId>& group) {
   if (space_.has_deadlines && chance().OneIn(8)) return Expire(group);
   if (space_.has_clears && chance().OneIn(20)) return EraseRange(group);
   if (request == Request::kTransact) return chance().OneIn(2) ? Guard(group) : Transact(group, {});
+  if (request == Request::kTransfer) return Transfer(group);
   if (request == Request::kSnapshot) return UseSnapshot();
   if (request == Request::kScan || request == Request::kMultiGet) return Read(request);
 
@@ -191,7 +219,14 @@ void Client::ExtendChain() {
   const auto follow = [this] {
     if (!chance().OneIn(4) && MayCall()) ExtendChain();
   };
-  recorder_.Run(NewCall(follow), {Put(chance().Pick(own_chain_keys_))}, /*plain=*/true);
+  std::vector<Step> steps = {Put(chance().Pick(own_chain_keys_))};
+  while (settings_.linked_group_count > 1 && chance().OneIn(3)) {
+    const KeyId key = chance().Pick(own_chain_keys_);
+    if (std::ranges::count(steps, key, &Step::key) == 0) steps.push_back(Put(key));
+  }
+  const bool plain = steps.size() == 1;
+  const auto party = settings_.linked_group_count > 1 ? std::optional(kChainParty) : std::nullopt;
+  recorder_.Run(NewCall(follow, /*writes=*/false, party), std::move(steps), plain);
 }
 
 Step Client::OnCondition(Step step) {
@@ -216,9 +251,70 @@ std::optional<Step> Client::Addition(const std::vector<KeyId>& group) {
               .report = Operation::Report::kValue};
 }
 
+// The wallets' bits are spread over the storm, in lots that are large enough for bursts.
+void Client::Transfer(const std::vector<KeyId>& group) {
+  if (space_.wallets.empty()) return Transact(group, {});
+  const int count_max =
+      world().calm() ? kTallyBitCount
+                     : std::min<int>(40, 10 + 10 * (4 * world().now() / settings_.storm_length));
+  std::vector<KeyId> wallets;
+  for (uint64_t count = chance().Between(2, 4); count > 0; --count) {
+    const std::vector<KeyId>& own = space_.wallets.at(space_.PickLinked(group, chance()).front());
+    const auto has_bits = [&](KeyId key) { return recorder_.AdditionCount(key) < count_max; };
+    // The first that has any is hot.
+    auto wallet = own.begin() + (chance().OneIn(3) ? chance().Below(own.size()) : 0);
+    wallet = std::find_if(wallet, own.end(), has_bits);
+    if (wallet != own.end() && !Has(wallets, *wallet)) wallets.push_back(*wallet);
+  }
+  if (wallets.size() < 2) return Guard(group);
+
+  std::vector<Step> steps;
+  const auto any_key = [&] { return chance().Pick(space_.PickLinked(group, chance())); };
+  if (chance().OneIn(8)) steps.push_back(OnCondition({Operation::Kind::kCheck, any_key()}));
+  int64_t sum = 0;
+  for (const KeyId& wallet : wallets) {
+    const int64_t money =
+        &wallet == &wallets.back() ? -sum : static_cast<int64_t>(chance().Below(11)) - 5;
+    sum += money;
+    AddPayment(wallet, money, steps);
+    if (chance().OneIn(8)) steps.push_back(Put(any_key()));
+  }
+  // A read that directly follows the answer is the likeliest to find a part unfinished.
+  const auto follow = [this, wallets] {
+    if (!chance().OneIn(4) || !MayCall()) return;
+    --calls_left_;
+    if (chance().OneIn(2)) return recorder_.MultiGet(NewCall(), wallets);
+    const Step read = {.key = chance().Pick(wallets)};
+    recorder_.Run(NewCall(), {read}, /*plain=*/true);
+  };
+  recorder_.Run(NewCall(follow, /*writes=*/true), std::move(steps), /*plain=*/false);
+}
+
+// Bounds lie near the money that was last seen, so that they both hold and fail.
+void Client::AddPayment(KeyId wallet, int64_t money, std::vector<Step>& steps) {
+  const auto bound = [&](Operation::Condition condition) {
+    const auto slack = static_cast<int64_t>(chance().Spread(1, 32)) - 2;
+    const int64_t seen = recorder_.history().MoneyIn(recorder_.LastSeen(wallet));
+    steps.push_back(
+        {.kind = Operation::Kind::kCheck,
+         .key = wallet,
+         .condition = condition,
+         .bound = condition == Operation::Condition::kAtLeast ? seen - slack : seen + slack});
+  };
+  if (chance().OneIn(10))
+    bound(chance().OneIn(2) ? Operation::Condition::kAtLeast : Operation::Condition::kAtMost);
+  const bool wants_sum = chance().OneIn(8);
+  steps.push_back({.kind = wants_sum ? Operation::Kind::kIncrement : Operation::Kind::kAdd,
+                   .key = wallet,
+                   .value = recorder_.NewPayment(wallet, money),
+                   .report = wants_sum ? Operation::Report::kValue : Operation::Report::kNothing});
+  if (money < 0 ? !chance().OneIn(4) : chance().OneIn(8)) bound(Operation::Condition::kAtLeast);
+}
+
 void Client::Guard(const std::vector<KeyId>& group) {
   using Kind = Operation::Kind;
-  const KeyId key = chance().Pick(group);
+  const std::vector<KeyId>& guarded = space_.PickLinked(group, chance());
+  const KeyId key = chance().Pick(guarded);
   switch (chance().Below(6)) {
     case 1:
       return Transact(group, {recorder_.CheckOfLastWatch(key)});
@@ -226,7 +322,7 @@ void Client::Guard(const std::vector<KeyId>& group) {
       return Transact(group, {OnCondition({.kind = Kind::kCheck, .key = key})});
     case 3:
       return Transact(group, {OnCondition({.kind = Kind::kIf, .key = key, .skip_count = 1}),
-                              Put(chance().Pick(group))});
+                              Put(chance().Pick(guarded))});
     case 4:
       return Transact(group, {{.key = key, .report = Operation::Report::kPart},
                               {.key = key, .report = Operation::Report::kSize}});
@@ -236,21 +332,32 @@ void Client::Guard(const std::vector<KeyId>& group) {
 }
 
 void Client::Watch(const std::vector<KeyId>& group) {
-  const KeyId key = chance().Pick(group);
-  const auto follow = [this, &group, key] {
+  std::vector<Step> watches;
+  do {
+    const KeyId key = chance().Pick(space_.PickLinked(group, chance()));
+    const auto report = static_cast<Operation::Report>(chance().Below(3));
+    if (std::ranges::count(watches, key, &Step::key) == 0)
+      watches.push_back({.kind = Operation::Kind::kWatch, .key = key, .report = report});
+  } while (chance().OneIn(4));
+  const auto follow = [this, &group, watches] {
     if (chance().OneIn(4) || !MayCall()) return;
     --calls_left_;
-    Transact(group, {recorder_.CheckOfLastWatch(key)});
+    std::vector<Step> checks;
+    checks.reserve(watches.size());
+    for (const Step& watch : watches) checks.push_back(recorder_.CheckOfLastWatch(watch.key));
+    Transact(group, checks);
   };
-  const auto report = static_cast<Operation::Report>(chance().Below(3));
-  recorder_.Run(NewCall(follow), {{.kind = Operation::Kind::kWatch, .key = key, .report = report}},
-                /*plain=*/false);
+  recorder_.Run(NewCall(follow), watches, /*plain=*/false);
 }
 
 void Client::Transact(const std::vector<KeyId>& group, const std::vector<Step>& first_steps) {
   std::vector<Step> steps = first_steps;
+  const bool spans = !chance().OneIn(4);
+  const auto pick_group = [&]() -> const std::vector<KeyId>& {
+    return spans ? space_.PickLinked(group, chance()) : group;
+  };
   for (uint64_t index = 0, count = chance().Between(1, 3); index < count; ++index) {
-    Step& step = steps.emplace_back(Step{.key = chance().Pick(group)});
+    Step& step = steps.emplace_back(Step{.key = chance().Pick(pick_group())});
     // The first of these always writes, so the call is sure to be treated as a write.
     if (index > 0 && chance().OneIn(3)) {
       step.report = static_cast<Operation::Report>(chance().Between(1, 2));
@@ -261,7 +368,7 @@ void Client::Transact(const std::vector<KeyId>& group, const std::vector<Step>& 
     if (chance().OneIn(2)) step.report = static_cast<Operation::Report>(chance().Between(1, 2));
     if (chance().OneIn(2)) step = OnCondition(step);
   }
-  if (const auto addition = chance().OneIn(4) ? Addition(group) : std::nullopt) {
+  if (const auto addition = chance().OneIn(4) ? Addition(pick_group()) : std::nullopt) {
     steps.push_back(*addition);
   }
   recorder_.Run(NewCall([] {}, /*writes=*/true), std::move(steps), /*plain=*/false);

@@ -11,14 +11,20 @@ namespace weir::sim {
 
 // Anyone writes the shared groups, in every way, and adds to the tally that some have. Between them
 // lie the chain keys, each of which one client alone overwrites, so that snapshots can be judged
-// against a known order.
+// against a known order. A transaction keeps to one linked set of shared groups, or to one client's
+// chain keys, since the search for an order grows with the calls that overlap.
 struct KeySpace {
   KeySpace(const Settings& settings, Chance& chance);
+
+  // Any of the shared groups that are linked to this one, which must be an element of those.
+  const std::vector<KeyId>& PickLinked(const std::vector<KeyId>& group, Chance& chance) const;
 
   std::vector<std::string> keys;
   std::vector<std::vector<KeyId>> shared_groups;
   std::vector<KeyId> chain_keys;
-  std::map<KeyId, KeyId> tallies;  // By the group's first key.
+  std::map<KeyId, KeyId> tallies;               // By the group's first key.
+  std::map<KeyId, std::vector<KeyId>> wallets;  // Likewise.
+  size_t linked_set_count = 0;
   // In half of the runs each, so that the others take the paths of ranges without them.
   bool has_deadlines = false;
   bool has_clears = false;
@@ -57,12 +63,16 @@ class Client final : public Node {
   void Freeze();
   bool MayCall() const { return calls_left_ > 0 && in_flight_ < settings_.calls_in_flight_max; }
   void Issue(const std::vector<KeyId>& group);
-  Recorder::Caller NewCall(std::function<void()> then = [] {}, bool writes = false);
+  Recorder::Caller NewCall(
+      std::function<void()> then = [] {}, bool writes = false,
+      std::optional<uint64_t> party = std::nullopt);
   Duration lease_length() const { return lease::LeasePeriods::LengthFor(settings_.lease_timeout); }
   void ExtendChain();
   void Expire(const std::vector<KeyId>& group);
   void EraseRange(const std::vector<KeyId>& group);
   void Transact(const std::vector<KeyId>& group, const std::vector<Step>& first_steps);
+  void Transfer(const std::vector<KeyId>& group);
+  void AddPayment(KeyId wallet, int64_t money, std::vector<Step>& steps);
   void Guard(const std::vector<KeyId>& group);
   void Watch(const std::vector<KeyId>& group);
   std::optional<Step> Addition(const std::vector<KeyId>& group);

@@ -42,7 +42,8 @@ Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
     NodeAt(memory).set_watch([this, memory] {
       for (auto& [id, range] : ranges_) {
         CreditRegularMarks(range);
-        if (Refresh(range, memory)) Audit(range);
+        const bool has_freed_note = HasFreedNote(range, memory);
+        if (Refresh(range, memory) || has_freed_note) Audit(range);
       }
     });
     NodeAt(memory).set_mark_watch(
@@ -73,6 +74,13 @@ void Auditor::CreditRegularMarks(Range& range) {
     copy.marked = std::max(copy.marked, rank);
     copy.unmarked_burial.reset();
   }
+}
+
+bool Auditor::HasFreedNote(Range& range, size_t memory) {
+  const replica::Service* service = NodeAt(memory).service();
+  if (service == nullptr) return false;
+  const log::Rank noted = service->NoteOf(range.id).rank();
+  return std::exchange(range.copies[memory].noted, noted) > noted;
 }
 
 // Also the ranges within its keys of which nobody knows any more.
@@ -127,6 +135,14 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
   if (log.state().sealed != 0 && !std::exchange(reign.sealed, true)) {
     Announce(Phase::kSealing, range, compute, std::nullopt);
   }
+  const size_t intent_count = std::exchange(reign.intent_count, log.state().intents.size());
+  if (intent_count != reign.intent_count) {
+    const Phase phase = intent_count < reign.intent_count ? Phase::kPreparing : Phase::kClosing;
+    Announce(phase, range, compute, std::nullopt);
+  }
+  const size_t delivery_count = std::exchange(reign.delivery_count, log.state().deliveries.size());
+  if (delivery_count < reign.delivery_count)
+    Announce(Phase::kDeciding, range, compute, std::nullopt);
   WatchKeys(range, reign, log);
 }
 

@@ -36,6 +36,7 @@ class Auditor {
     uint64_t fingerprint = 0;
     Position counted = 0;  // Owners have counted on it for this much of the committed log.
     log::Rank marked;      // What etcd's mark covers.
+    log::Rank noted;       // As a witness.
     Position owed = 0;     // It must not vote with less.
     // Of a buried copy: its node's durable journal, and how far owners had counted on its log.
     std::optional<std::pair<uint64_t, log::Rank>> unmarked_burial;
@@ -66,6 +67,8 @@ class Auditor {
     bool has_served = false;
     Bounds first_keys;  // With those of its join.
     Bounds keys;        // At the end of its log.
+    size_t intent_count = 0;
+    size_t delivery_count = 0;
     PinTimes pins_due;  // When this owner must have ended each.
   };
 
@@ -90,6 +93,7 @@ class Auditor {
   };
 
   void CreditRegularMarks(Range& range);
+  bool HasFreedNote(Range& range, size_t memory);
   Task WatchMark(size_t memory, RangeId id, bool covers_run);
   void WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log);
   Reign& ReignOf(Range& range, size_t compute, uint32_t lane, const owner::Replicator& log);

@@ -6,11 +6,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
+#include <ranges>
 #include <set>
 
 #include "common/base/check.h"
 #include "common/base/hash.h"
 #include "common/base/keys.h"
+#include "common/base/lists.h"
 #include "testing/sim/checks/checker.h"
 #include "testing/sim/scenarios/tally.h"
 
@@ -21,7 +25,7 @@ constexpr size_t kWorkMax = 200'000'000;
 // Stands for every value that no call saw or expected, since nothing tells those apart.
 constexpr ValueId kAnonymous = UINT32_MAX;
 
-// The values of a group's keys, in order. Then, sorted, the watches that no write has ended.
+// The values of a linked set's keys, in order. Then, sorted, the watches that no write has ended.
 using State = absl::InlinedVector<ValueId, 6>;
 
 uint64_t WatchOf(KeyId key, Tick began) { return began << 32 | key; }
@@ -35,10 +39,10 @@ bool Explains(const Step& step, ValueId value, bool allowed) {
   return step.report != Operation::Report::kValue || step.old_value == value;
 }
 
-// The part of a call that lies in one group, and a link of the list of those not yet placed.
+// The part of a call that lies in one set, and a link of the list of those not yet placed.
 struct Part {
   const Call* call = nullptr;
-  std::span<const Step> steps;
+  std::vector<Step> steps;
   size_t previous = 0;
   size_t next = 0;
 
@@ -47,25 +51,34 @@ struct Part {
 
 class Search {
  public:
-  Search(KeyId first_key, size_t key_count) : first_key_(first_key), key_count_(key_count) {}
+  // `places` has each key's index among those of its set.
+  Search(const History& history, const std::vector<size_t>& places)
+      : history_(history), places_(places) {}
 
-  void Add(const Call& call, std::span<const Step> steps) {
-    parts_.push_back({.call = &call, .steps = steps, .previous = parts_.size() - 1});
-    parts_[parts_.size() - 2].next = parts_.size() - 1;
-    parts_[kHead].previous = parts_.size() - 1;
-    Count(parts_.back(), +1);
-    fewest_left_ = left_;
-    for (const Step& step : steps) {
-      named_.insert({step.old_value, step.expected});
+  // Returns its place.
+  size_t AddKey(KeyId key) {
+    keys_.push_back(key);
+    return keys_.size() - 1;
+  }
+
+  void Add(const Call& call, const Step& step) {
+    if (parts_.back().call != &call) {
+      parts_.back().next = parts_[kHead].previous = parts_.size();
+      parts_.push_back({.call = &call, .previous = parts_.size() - 1});
+    }
+    parts_.back().steps.push_back(step);
+    named_.insert({step.old_value, step.expected});
+    if (shown_.insert(step.old_value).second) {
       for (const ValueId value : WritesShownBy(step.old_value)) seen_.insert(value);
-      if (step.watched != 0 && (step.applied || !parts_.back().done())) {
-        used_watches_.insert(WatchOf(step.key, step.watched));
-      }
+    }
+    if (step.watched != 0 && (step.applied || !parts_.back().done())) {
+      used_watches_.insert(WatchOf(step.key, step.watched));
     }
   }
 
-  absl::Status Run(const History& history) {
-    deadlines_ = &history.deadlines;
+  absl::Status Run() {
+    for (const Part& part : parts_ | std::views::drop(1)) Count(part, +1);
+    fewest_left_ = left_;
     if (Deepen(/*hasty=*/true, 0) || Deepen(/*hasty=*/true, parts_.size()) ||
         Deepen(/*hasty=*/false, 0)) {
       return absl::OkStatus();
@@ -73,11 +86,11 @@ class Search {
     std::string message =
         fmt::format("{} the calls on {}; the longest order found cannot go on with any of:",
                     work_ > kWorkMax ? "gave up ordering" : "no order explains",
-                    GroupOf(history.keys[first_key_]));
+                    GroupOf(history_.keys[keys_.front()]));
     for (const size_t index : stuck_on_) {
       Call call = *parts_[index].call;
-      call.steps.assign(parts_[index].steps.begin(), parts_[index].steps.end());
-      message += "\n    " + history.Describe(call);
+      call.steps = parts_[index].steps;
+      message += "\n    " + history_.Describe(call);
     }
     return absl::InternalError(message);
   }
@@ -95,13 +108,12 @@ class Search {
     for (guesses_left_ = guess_count_min;
          std::exchange(wants_more_guesses_, false) && work_ <= kWorkMax; ++guesses_left_) {
       visits_.clear();
-      if (Extend(State(key_count_, kNoValue))) return true;
+      if (Extend(State(keys_.size(), kNoValue))) return true;
     }
     return false;
   }
 
-  bool Allows(const Step& step, const State& state) const {
-    const ValueId value = state[step.key - first_key_];
+  bool Allows(const Step& step, ValueId value, const State& state) const {
     switch (step.condition) {
       case Operation::Condition::kAlways:
         return true;
@@ -114,8 +126,12 @@ class Search {
       case Operation::Condition::kNotEquals:
         return value != step.expected;
       case Operation::Condition::kUnchanged:
-        return std::binary_search(state.begin() + key_count_, state.end(),
+        return std::binary_search(state.begin() + keys_.size(), state.end(),
                                   WatchOf(step.key, step.watched));
+      case Operation::Condition::kAtLeast:
+        return history_.MoneyIn(value) >= step.bound;
+      case Operation::Condition::kAtMost:
+        return history_.MoneyIn(value) <= step.bound;
       default:
         return false;
     }
@@ -127,13 +143,17 @@ class Search {
   }
 
   bool OnlyReads(const Part& part) const {
-    return std::ranges::none_of(
-        part.steps, [&](const Step& step) { return step.writes() || IsUsedWatch(part, step); });
+    return part.call->failed() || std::ranges::none_of(part.steps, [&](const Step& step) {
+             return step.writes() || IsUsedWatch(part, step);
+           });
   }
 
   // Runs the steps. False if their outcomes are wrong here, or if `may_write` objects.
   template <class MayWrite>
-  bool Execute(const Part& part, State& state, MayWrite may_write) const {
+  bool Execute(const Part& part, State& lasting, MayWrite may_write) const {
+    const bool failed = part.call->failed();
+    State discarded = failed ? lasting : State();
+    State& state = failed ? discarded : lasting;
     uint32_t skip_count = 0;
     for (const Step& step : part.steps) {
       if (skip_count > 0) {
@@ -141,32 +161,33 @@ class Search {
         if (step.applied) return false;
         continue;
       }
-      const ValueId old = state[step.key - first_key_];
-      const bool allowed = Allows(step, state);
-      if (part.done() ? !Explains(step, old, allowed)
-                      : step.kind == Operation::Kind::kCheck && !allowed)
-        return false;
-      const bool has_stopped = part.done() && step.kind == Operation::Kind::kCheck && !step.applied;
+      const ValueId old = state[places_[step.key]];
+      const bool allowed = Allows(step, old, state);
+      const bool checks = step.kind == Operation::Kind::kCheck;
+      const bool has_outcome = part.done() && (checks || !failed);
+      if (has_outcome ? !Explains(step, old, allowed) : checks && !allowed) return false;
+      const bool has_stopped = has_outcome && checks && !step.applied;
       if (has_stopped && &step != &part.steps.back()) return false;
       if (step.kind == Operation::Kind::kIf && !allowed) skip_count = step.skip_count;
       if (IsUsedWatch(part, step)) {
         state.push_back(WatchOf(step.key, part.call->began));
-        std::sort(state.begin() + key_count_, state.end());
+        std::sort(state.begin() + keys_.size(), state.end());
       }
       if (!step.writes() || !allowed || (old == kNoValue && step.value == kNoValue)) continue;
-      ValueId value =
-          named_.contains(step.value) || deadlines_->contains(step.value) ? step.value : kAnonymous;
+      ValueId value = named_.contains(step.value) || history_.deadlines.contains(step.value)
+                          ? step.value
+                          : kAnonymous;
       if (IsTally(step.value)) value = old | step.value;
-      if (!may_write(old, value)) return false;
+      if (!failed && !may_write(old, value)) return false;
       Set(state, step.key, value);
     }
     return true;
   }
 
   void Set(State& state, KeyId key, ValueId value) const {
-    state[key - first_key_] = value;
+    state[places_[key]] = value;
     const auto is_ended = [key](uint64_t watch) { return static_cast<KeyId>(watch) == key; };
-    state.erase(std::remove_if(state.begin() + key_count_, state.end(), is_ended), state.end());
+    state.erase(std::remove_if(state.begin() + keys_.size(), state.end(), is_ended), state.end());
   }
 
   bool Fits(const Part& part, State& state) const {
@@ -238,7 +259,58 @@ class Search {
     return Execute(part, state, [this](ValueId old, ValueId value) {
       const auto readers = readers_left_.find(old);
       if (readers != readers_left_.end() && readers->second > 0) return false;
-      return !IsTally(value) || tallies_left_.empty() || (value & ~*tallies_left_.begin()) == 0;
+      if (!IsTally(value)) return true;
+      const auto least = tallies_left_.lower_bound(TallyValue(KeyOf(value), 0));
+      return least == tallies_left_.end() || KeyOf(*least) != KeyOf(value) ||
+             (value & ~*least) == 0;
+    });
+  }
+
+  // Whether the step's outcome says that its condition held or failed by the key's value alone.
+  static bool TellsByCondition(const Part& part, const Step& step) {
+    using enum Operation::Condition;
+    const auto may_skip = [](const Step& one) { return one.kind == Operation::Kind::kIf; };
+    return Has(std::array{kAbsent, kPresent, kEquals, kNotEquals}, step.condition) &&
+           step.is_logged() && !part.call->failed() &&
+           std::none_of(part.steps.data(), &step, may_skip);
+  }
+
+  // Whether what the step tells can no longer come about. Otherwise a wrong guess about one key
+  // would show only after all orders of the calls on the others had been tried.
+  bool IsDoomed(const Part& reader, const Step& read, const State& state) const {
+    const bool is_told = TellsByCondition(reader, read);
+    if (!is_told && read.report == Operation::Report::kNothing) return false;
+    const auto fits = [&](ValueId value) {
+      return Explains(read, value, is_told ? Allows(read, value, state) : read.applied);
+    };
+    const auto may_fit = [&](ValueId value) {
+      return fits(value) || (fits(kNoValue) && history_.deadlines.contains(value));
+    };
+    bool is_lost = !may_fit(state[places_[read.key]]);
+    for (size_t i = parts_[kHead].next; i != kHead && parts_[i].call->began < reader.call->ended;
+         i = parts_[i].next) {
+      for (const Step& step : parts_[i].steps) {
+        if (step.key != read.key || !step.writes() || &parts_[i] == &reader) continue;
+        if (may_fit(step.value)) return false;
+        is_lost = is_lost || (step.applied && parts_[i].call->ended < reader.call->began);
+      }
+    }
+    return is_lost;
+  }
+
+  // Of the part that has just been placed.
+  bool DoomsARead(const Part& placed, const State& state) const {
+    constexpr size_t kLookAheadCount = 64;
+    return std::ranges::any_of(placed.steps, [&](const Step& write) {
+      if (!write.writes() || IsTally(write.value)) return false;
+      size_t count = 0;
+      for (size_t i = parts_[kHead].next; i != kHead && ++count <= kLookAheadCount;
+           i = parts_[i].next) {
+        const Part& part = parts_[i];
+        const auto read = std::ranges::find(part.steps, write.key, &Step::key);
+        if (part.done() && read != part.steps.end() && IsDoomed(part, *read, state)) return true;
+      }
+      return false;
     });
   }
 
@@ -260,7 +332,7 @@ class Search {
     }
     removed.push_back(index);
     for (const size_t i : removed) Unlink(i);
-    if (Apply(part, state) && Extend(state)) return true;
+    if (Apply(part, state) && !DoomsARead(part, state) && Extend(state)) return true;
     std::for_each(removed.rbegin(), removed.rend(), [this](size_t i) { Relink(i); });
     return false;
   }
@@ -272,7 +344,9 @@ class Search {
     if (parts_[index].done() || std::ranges::any_of(parts_[index].steps, seen)) {
       return Place(index, state);
     }
-    const auto expires = [this](const Step& step) { return deadlines_->contains(step.value); };
+    const auto expires = [this](const Step& step) {
+      return history_.deadlines.contains(step.value);
+    };
     if (hasty_ && !Helps(parts_[index], state) &&
         std::ranges::none_of(parts_[index].steps, expires))
       return false;
@@ -327,26 +401,27 @@ class Search {
 
   // Has a value expire next, which is no later than that time.
   bool TryExpiry(const State& state, Duration time) {
-    for (KeyId index = 0; index < key_count_; ++index) {
-      const auto deadline = deadlines_->find(state[index]);
-      if (deadline == deadlines_->end() || deadline->second > time ||
+    for (size_t index = 0; index < keys_.size(); ++index) {
+      const auto deadline = history_.deadlines.find(state[index]);
+      if (deadline == history_.deadlines.end() || deadline->second > time ||
           readers_left_[state[index]] > 0)
         continue;
       State without = state;
-      Set(without, first_key_ + index, kNoValue);
+      Set(without, keys_[index], kNoValue);
       if (Extend(without)) return true;
     }
     return false;
   }
 
-  KeyId first_key_;
-  size_t key_count_;
-  const std::map<ValueId, Duration>* deadlines_ = nullptr;
+  const History& history_;
+  const std::vector<size_t>& places_;
+  std::vector<KeyId> keys_;
   std::vector<Part> parts_{1};
   int left_ = 0;  // Of the parts that are done.
   absl::flat_hash_map<ValueId, int> readers_left_;
-  std::set<ValueId> tallies_left_;  // Those of them that are the group's tally.
-  absl::flat_hash_set<ValueId> seen_;
+  std::set<ValueId> tallies_left_;  // Those of them that are tallies.
+  absl::flat_hash_set<ValueId> shown_;
+  absl::flat_hash_set<ValueId> seen_;  // The writes that those values show.
   absl::flat_hash_set<uint64_t> used_watches_;
   uint64_t placed_ = 0;  // The fingerprints of the parts that are done and placed.
   Indexes spent_;        // The unknown parts that were placed or given up, ascending.
@@ -365,13 +440,15 @@ class Search {
 absl::Status CheckOrigins(const History& history) {
   absl::flat_hash_map<ValueId, const Call*> refused;
   for (const Call& call : history.calls) {
-    if (call.end != Call::End::kRefused) continue;
+    if (call.end != Call::End::kRefused && !call.failed()) continue;
     for (const Step& step : call.steps) {
       if (step.value != kNoValue) refused[step.value] = &call;
     }
   }
+  absl::flat_hash_set<ValueId> shown;
   for (const Call& call : history.calls) {
     for (const Step& step : call.steps) {
+      if (!shown.insert(step.old_value).second) continue;
       for (const ValueId value : WritesShownBy(step.old_value)) {
         const auto write = refused.find(value);
         if (write == refused.end()) continue;
@@ -384,28 +461,51 @@ absl::Status CheckOrigins(const History& history) {
   return absl::OkStatus();
 }
 
+// Likewise. It is slow, so it only explains a search that has failed.
+absl::Status CheckWholeness(const History& history) {
+  for (const Call& read : history.calls) {
+    absl::flat_hash_map<KeyId, ValueId> seen;
+    for (const Step& step : read.steps) {
+      if (read.end == Call::End::kDone && step.report == Operation::Report::kValue)
+        seen.emplace(step.key, step.old_value);
+    }
+    for (const Call& write : history.calls) {
+      std::set<bool> shows;
+      for (const Step& step : write.steps) {
+        if (IsTally(step.value) && seen.contains(step.key))
+          shows.insert(BitsOf(seen[step.key] & step.value) != 0);
+      }
+      if (shows.size() < 2 || &write == &read) continue;
+      return absl::InternalError(fmt::format("a read saw half of a transaction:\n    {}\n    {}",
+                                             history.Describe(write), history.Describe(read)));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status CheckGroups(const History& history) {
   WEIR_TRY(CheckOrigins(history));
-  const std::vector<std::string>& keys = history.keys;
-  std::vector<Search> searches;
-  std::vector<size_t> search_of;
-  for (KeyId first = 0, end = 0; first < keys.size(); first = end) {
-    while (end < keys.size() && GroupOf(keys[end]) == GroupOf(keys[first])) ++end;
-    search_of.resize(end, searches.size());
-    searches.emplace_back(first, end - first);
+  const std::vector<KeyId> sets = history.LinkedSets();
+  std::vector<size_t> places;
+  places.reserve(sets.size());
+  std::map<KeyId, Search> searches;
+  for (KeyId key = 0; key < sets.size(); ++key) {
+    places.push_back(searches.try_emplace(sets[key], history, places).first->second.AddKey(key));
   }
   for (const Call& call : history.calls) {
     if (call.end == Call::End::kRefused) continue;
     if (call.end == Call::End::kUnknown && std::ranges::none_of(call.steps, &Step::writes))
       continue;
-    for (auto first = call.steps.begin(), end = first; first != call.steps.end(); first = end) {
-      while (end != call.steps.end() && search_of[end->key] == search_of[first->key]) ++end;
-      searches[search_of[first->key]].Add(call, {first, end});
-    }
+    for (const Step& step : call.steps) searches.at(sets[step.key]).Add(call, step);
   }
-  for (Search& search : searches) WEIR_TRY(search.Run(history));
+  for (auto& [first_key, search] : searches) {
+    absl::Status found = search.Run();
+    if (found.ok()) continue;
+    WEIR_TRY(CheckWholeness(history));
+    return found;
+  }
   return absl::OkStatus();
 }
 

@@ -108,5 +108,23 @@ TEST(CheckGroups, AgreesWithTryingEveryOrder) {
   EXPECT_LT(good_count, kHistoryCount * 9 / 10);
 }
 
+// The erasure ends before the put does, so it is tried first, but it must come second.
+TEST(CheckGroups, FindsAWrongGuessOutBeforeItOrdersTheOtherKeys) {
+  constexpr KeyId kOtherCount = 40;
+  History history;
+  const auto add = [&](Tick began, Tick ended, Step step) {
+    step.applied = step.writes();
+    history.calls.push_back({static_cast<uint32_t>(began), began, ended, Call::End::kDone, {step}});
+  };
+  for (KeyId key = 0; key <= kOtherCount; ++key)
+    history.keys.push_back("{g}" + std::to_string(100 + key));
+  add(1, 100, {Kind::kErase, 0});
+  add(2, 101, {Kind::kPut, 0, 1});
+  for (KeyId key = 1; key <= kOtherCount; ++key)
+    add(2 + key, 101 + key, {Kind::kPut, key, 1 + key});
+  add(200, 201, Step::Read(0, kNoValue));
+  EXPECT_EQ(CheckGroups(history), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -101,7 +101,7 @@ std::vector<Versions> FindVersions(const History& history) {
                        !history.deadlines.contains(step.value) &&
                        step.condition == Operation::Condition::kAlways &&
                        (step.applied || call.end != Call::End::kDone) &&
-                       (last == nullptr || last->client == call.client);
+                       (last == nullptr || last->IsInLineWith(call));
       if (call.end != Call::End::kDone && !seen.contains(step.value)) continue;
       versions.writes.push_back(index);
       versions.count_up_to[step.value] = versions.writes.size();

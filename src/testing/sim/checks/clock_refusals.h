@@ -27,5 +27,9 @@ inline bool ClocksMayRefuseWrite(const World& world, bool all_are_up) {
 inline bool ClocksMayRefuseRead(const World& world, bool all_are_up) {
   return ClocksMayDifferBy(100ms, world, all_are_up);
 }
+// A range's time gets ahead only by a majority, and then stays there.
+inline bool ClocksMayHaveMovedTime(const World& world) {
+  return ClocksMayDifferBy(0ns, world, /*all_are_up=*/true);
+}
 
 }  // namespace weir::sim

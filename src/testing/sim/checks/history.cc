@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/keys.h"
 #include "testing/sim/scenarios/tally.h"
 
 namespace weir::sim {
@@ -37,6 +38,10 @@ std::string DescribeRequest(const Step& step, const std::string& key) {
       return text + " unless " + Name(step.expected);
     case Operation::Condition::kUnchanged:
       return fmt::format("{} if unchanged since call {}", text, step.watched);
+    case Operation::Condition::kAtLeast:
+      return fmt::format("{} if at least ${}", text, step.bound);
+    case Operation::Condition::kAtMost:
+      return fmt::format("{} if at most ${}", text, step.bound);
     default:
       return text;
   }
@@ -54,13 +59,40 @@ std::string DescribeOutcome(const Step& step) {
 }  // namespace
 
 bool Call::MustPrecede(const Call& later) const {
-  const bool is_given_up = given_up < later.began;
-  if (!is_given_up && client != later.client) return false;
+  const bool is_given_up = given_up < later.began && !failed();
+  const bool is_chained = IsInLineWith(later) && (end == End::kDone || !later.failed());
+  if (!is_given_up && !is_chained) return false;
   return std::ranges::any_of(steps, [&](const Step& own) {
     return own.writes() && std::ranges::any_of(later.steps, [&](const Step& other) {
              return other.key == own.key && (is_given_up || other.writes());
            });
   });
+}
+
+int64_t History::MoneyIn(ValueId wallet) const {
+  int64_t money = 0;
+  for (auto payment = payments.upper_bound(wallet - BitsOf(wallet));
+       payment != payments.end() && payment->first <= wallet; ++payment) {
+    if (BitsOf(payment->first & wallet) != 0) money += payment->second;
+  }
+  return money;
+}
+
+std::vector<KeyId> History::LinkedSets() const {
+  std::vector<KeyId> firsts(keys.size());
+  for (KeyId key = 1; key < keys.size(); ++key) {
+    firsts[key] = GroupOf(keys[key]) == GroupOf(keys[key - 1]) ? firsts[key - 1] : key;
+  }
+  for (const Call& call : calls) {
+    if (std::ranges::none_of(call.steps, &Step::is_logged)) continue;
+    for (const Step& step : call.steps) {
+      const KeyId one = firsts[step.key];
+      const KeyId other = firsts[call.steps.front().key];
+      if (one != other)
+        std::ranges::replace(firsts, KeyId{std::max(one, other)}, KeyId{std::min(one, other)});
+    }
+  }
+  return firsts;
 }
 
 std::string History::Describe(const Call& call) const {
@@ -73,6 +105,7 @@ std::string History::Describe(const Call& call) const {
   }
   for (const Step& step : call.steps) {
     text += " " + DescribeRequest(step, keys[step.key]);
+    if (payments.contains(step.value)) text += fmt::format(" (${})", payments.at(step.value));
     text += (call.end == Call::End::kDone ? DescribeOutcome(step) : "") + ";";
   }
   return text;

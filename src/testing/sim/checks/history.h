@@ -21,8 +21,7 @@ inline constexpr ValueId kNoValue = 0;
 using Tick = uint64_t;
 inline constexpr Tick kNever = UINT64_MAX;
 
-// An Operation together with its Outcome. Checks come before a call's other steps, and a call whose
-// check failed ends with that step.
+// An Operation together with its Outcome. A call whose check failed ends with that step.
 struct Step {
   Operation::Kind kind = Operation::Kind::kRead;
   KeyId key = 0;
@@ -42,6 +41,7 @@ struct Step {
   // Of a put. A kIf that has one stands for a kExpire of the value that it expects.
   std::chrono::milliseconds ttl{};
   bool by_range = false;  // The call's steps erase adjacent keys, as one interval.
+  int64_t bound = 0;      // For kAtLeast and kAtMost, on a wallet's money.
 
   static Step Read(KeyId key, ValueId seen) {
     return {.key = key,
@@ -54,8 +54,7 @@ struct Step {
 };
 
 // Every kind of request is a list of steps that must happen at one instant. A scan reads each key
-// of the interval that it covered. Only a call that writes nothing may span groups, and it lists
-// its keys in order.
+// of the interval that it covered. Such a read lists its keys in order.
 struct Call {
   enum class End : uint8_t { kUnknown, kDone, kRefused };
 
@@ -67,7 +66,21 @@ struct Call {
   // No call that began later precedes it on a key that it writes.
   Tick given_up = kNever;
   Duration end_time = Duration::max();
+  uint64_t party = 0;
+  bool spans_groups = false;
+  // It spans groups, or may wait in its client behind a write that does. It then keeps its order
+  // only with the writes of its party.
+  bool takes_turns = false;
 
+  // Whether it has changed nothing, because of its last step.
+  bool failed() const {
+    return end == End::kDone && !steps.empty() && steps.back().kind == Operation::Kind::kCheck &&
+           !steps.back().applied;
+  }
+  bool IsInLineWith(const Call& later) const {
+    return client == later.client &&
+           (party == later.party || (!takes_turns && !later.spans_groups));
+  }
   // Whether its writes can no longer land once a call that began later has taken effect.
   bool MustPrecede(const Call& later) const;
 };
@@ -78,6 +91,12 @@ struct History {
   // The values that may expire, each with the time before which it must not.
   std::map<ValueId, Duration> deadlines;
 
+  // The money that each addition to a wallet brings.
+  std::map<ValueId, int64_t> payments;
+
+  int64_t MoneyIn(ValueId wallet) const;
+  // For each key, the first key of its linked set: the groups that transactions tie together.
+  std::vector<KeyId> LinkedSets() const;
   // One line for people.
   std::string Describe(const Call& call) const;
 };

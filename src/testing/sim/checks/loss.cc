@@ -87,7 +87,8 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   const auto border = std::ranges::lower_bound(history.calls, loss.until, {}, &Call::began);
   const Calls before(history.calls.begin(), border);
   const Calls after(border, history.calls.end());
-  History left = {history.keys, {before.begin(), before.end()}, history.deadlines};
+  History left = {
+      history.keys, {before.begin(), before.end()}, history.deadlines, history.payments};
   const std::set<ValueId> seen = ValuesSeen(before);
   std::set<ValueId> late;
   for (size_t index = 0; index < before.size(); ++index) {
@@ -137,10 +138,12 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
     left.calls.push_back({client, loss.until, loss.until + 1, Call::End::kDone, {put}});
   }
   for (const Call& call : after) {
-    std::erase_if(left.calls.emplace_back(call).steps, [&](const Step& step) {
+    const auto is_open = [&](const Step& step) {
       return unread[step.key] ||
              (loss.keys[step.key] && step.watched != 0 && step.watched < loss.until);
-    });
+    };
+    if (call.failed() && is_open(call.steps.back())) continue;
+    std::erase_if(left.calls.emplace_back(call).steps, is_open);
   }
   return left;
 }

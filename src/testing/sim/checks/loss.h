@@ -10,7 +10,7 @@ namespace weir::sim {
 
 // What an operator has given up.
 struct Loss {
-  std::vector<bool> keys;  // By id. Whole groups.
+  std::vector<bool> keys;  // By id. Whole linked sets, since a transaction may have been cut.
   // All ranges were open again by this tick. Neither it nor the next one belongs to a call, and the
   // calls that follow begin by reading every key.
   Tick until = kNever;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <charconv>
 #include <deque>
+#include <set>
 
 #include "client/router.h"
 #include "common/base/check.h"
@@ -21,6 +22,11 @@ Counter given_up_calls("weir_sim_calls_given_up_total",
                        "Simulated writes that were still open when they were due.");
 Counter additions("weir_sim_additions_total",
                   "Simulated increments, appends and overwrites that were done.");
+Counter payments("weir_sim_payments_total", "Simulated additions to wallets that were done.");
+Counter failed_bounds("weir_sim_bounds_failed_total",
+                      "Simulated transactions that a wallet's floor or ceiling stopped.");
+Counter spanning_calls("weir_sim_calls_across_groups_total",
+                       "Simulated transactions across groups that were applied.");
 Counter failed_checks("weir_sim_checks_failed_total", "Simulated transactions whose check failed.");
 Counter passed_watches("weir_sim_watches_passed_total",
                        "Simulated checks that found a watched key unchanged.");
@@ -49,6 +55,13 @@ ValueId Recorder::NewAddition(KeyId tally, int count_max) {
   return count < count_max ? TallyValue(tally, uint64_t{1} << count++) : kNoValue;
 }
 
+ValueId Recorder::NewPayment(KeyId wallet, int64_t money) {
+  const ValueId value = NewAddition(wallet, kTallyBitCount);
+  WEIR_CHECK(value != kNoValue);
+  history_.payments[value] = money;
+  return value;
+}
+
 Step Recorder::CheckOfLastWatch(KeyId key) const {
   const auto [began, id] = last_watches_[key];
   return {.kind = Operation::Kind::kCheck,
@@ -64,8 +77,13 @@ void Recorder::AcceptLoss(const Bounds& keys, const ReadCopies& read_copies) {
     before_loss_ = history_;
     loss_.keys.resize(history_.keys.size());
   }
+  const std::vector<KeyId> sets = history_.LinkedSets();
+  std::set<KeyId> lost_sets;
   for (KeyId key = 0; key < history_.keys.size(); ++key) {
-    if (!keys.Contains(history_.keys[key]) || loss_.keys[key]) continue;
+    if (keys.Contains(history_.keys[key])) lost_sets.insert(sets[key]);
+  }
+  for (KeyId key = 0; key < history_.keys.size(); ++key) {
+    if (!lost_sets.contains(sets[key]) || loss_.keys[key]) continue;
     loss_.keys[key] = true;
     if (TallyKind(history_.keys[key])) continue;  // No single write leaves its value.
     for (const std::string& value : read_copies(history_.keys[key])) {
@@ -105,8 +123,12 @@ std::string Recorder::Bytes(ValueId value) const {
 ValueId Recorder::Identify(KeyId key, Value bytes) {
   if (!bytes) return kNoValue;
   if (const std::optional<Operation::Kind> kind = TallyKind(history_.keys[key])) {
-    if (const std::optional<uint64_t> bits = ReadTally(*kind, *bytes))
-      return TallyValue(key, *bits);
+    const std::optional<uint64_t> bits = ReadTally(*kind, *bytes);
+    const ValueId tally = TallyValue(key, bits.value_or(0));
+    if (bits && (kind != Operation::Kind::kAdd ||
+                 *bytes == std::to_string(WalletNumber(history_.MoneyIn(tally), tally)))) {
+      return tally;
+    }
   }
   ValueId value = kNoValue;
   std::from_chars(bytes->data(), bytes->data() + bytes->size(), value);
@@ -133,7 +155,24 @@ size_t Recorder::Begin(const Caller& caller, std::vector<Step> steps) {
             .first->second;
     deadline = std::min(deadline, world_.now() + step.ttl);
   }
-  history_.calls.push_back({.client = caller.client, .began = ++tick_, .steps = std::move(steps)});
+  const bool spans_groups = std::ranges::any_of(steps, [&](const Step& step) {
+    return GroupOf(history_.keys[step.key]) != GroupOf(history_.keys[steps.front().key]);
+  });
+  std::erase_if(taking_turns_,
+                [this](size_t index) { return history_.calls[index].end != Call::End::kUnknown; });
+  const auto is_own = [&](size_t index) {
+    return history_.calls[index].client == caller.client &&
+           history_.calls[index].party == caller.party;
+  };
+  const bool takes_turns = std::ranges::any_of(steps, &Step::is_logged) &&
+                           (spans_groups || std::ranges::any_of(taking_turns_, is_own));
+  if (takes_turns) taking_turns_.push_back(history_.calls.size());
+  history_.calls.push_back({.client = caller.client,
+                            .began = ++tick_,
+                            .steps = std::move(steps),
+                            .party = caller.party,
+                            .spans_groups = spans_groups,
+                            .takes_turns = takes_turns});
   answered_.push_back(false);
   if (world_.trace() != Trace::kNothing) {
     world_.Note("{}", history_.Describe(history_.calls.back()));
@@ -155,22 +194,30 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     read_reply(call);
     for (const Step& step : call.steps) {
       if (step.report == Operation::Report::kValue) last_seen_[step.key] = step.old_value;
-      if (step.applied && step.writes()) last_seen_[step.key] = step.value;
+      if (!step.applied || !step.writes()) continue;
+      last_seen_[step.key] = step.value | (IsTally(step.value) ? last_seen_[step.key] : kNoValue);
     }
   } else if (status.code == Status::Code::kBusy) {
     busy_calls.Add();
     call.end = Call::End::kRefused;
     allowed = allowed || (std::ranges::any_of(call.steps, &Step::is_logged) && overloaded_());
     const bool writes = std::ranges::any_of(call.steps, &Step::is_logged);
+    const auto due = earliest_due_times_.find(index);
+    const bool is_overdue = due != earliest_due_times_.end() && world_.now() >= due->second;
     if (status.message.starts_with("the memory nodes' clocks disagree")) {
       const bool all_are_up = call.began >= must_succeed_from_ && !has_exile_;
       allowed = (writes ? ClocksMayRefuseWrite : ClocksMayRefuseRead)(world_, all_are_up);
       if (writes) refused_for_clocks_[call.client] = tick_;
+    } else if (status.message.starts_with("wrong clocks have moved the range's time")) {
+      // Calls name no Unix times, so the deadline must be that of a key in another group.
+      allowed = allowed || (call.spans_groups && ClocksMayHaveMovedTime(world_));
+      refused_for_clocks_[call.client] = tick_;
     } else if (status.message == wire::Write::kOvertaken) {
       // Slow disks can hold a write at a hot key for that long in a healthy cluster too.
-      const auto due = earliest_due_times_.find(index);
-      allowed = allowed || (due != earliest_due_times_.end() && world_.now() >= due->second);
-    } else if (writes && call.began <= refused_for_clocks_[call.client]) {
+      allowed = allowed || is_overdue;
+      overtaken_[call.client] = tick_;
+    } else if (writes && (call.began <= refused_for_clocks_[call.client] ||
+                          (is_overdue && call.began <= overtaken_[call.client]))) {
       allowed = true;  // A client sheds the writes that wait behind a refused one.
     }
   } else {
@@ -181,7 +228,7 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
   // A write that cannot read its keys does not say why, nor does a read that awaits a third copy.
   const bool met_damage = status.message.find(" is damaged: ") != std::string_view::npos ||
                           status.message == "the keys could not be read" ||
-                          status.message == "no replica of the range answers";
+                          status.message.starts_with("no replica of the range answers");
   allowed = allowed || (allows_damage_ && met_damage);
   if (allowed && world_.trace() == Trace::kNothing) return;
   const std::string text = fmt::format("{} status {} {}", history_.Describe(call),
@@ -211,10 +258,13 @@ void Recorder::CheckStamp(KeyId key, ValueId value, const wire::Stamp& at, Tick 
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   const Step step = steps.front();
   const size_t index = Begin(caller, std::move(steps));
-  if (caller.patience && std::ranges::any_of(history_.calls[index].steps, &Step::writes)) {
+  const std::vector<Step>& begun = history_.calls[index].steps;
+  // A step that only sets a time to live is a write to its owner, and so can be overtaken too.
+  const auto is_dated = [](const Step& one) { return one.writes() || one.ttl != 0ms; };
+  if (caller.patience && std::ranges::any_of(begun, is_dated))
     earliest_due_times_[index] = world_.now() + *caller.patience / 2;
+  if (caller.patience && std::ranges::any_of(begun, &Step::writes))
     world_.After(*caller.patience, [this, index] { GiveUp(index); });
-  }
   if (step.by_range) return EraseRange(caller, index);
   if (!plain) return Transact(caller, index);
   const std::string& key = history_.keys[step.key];
@@ -268,6 +318,7 @@ void Recorder::Transact(const Caller& caller, size_t index) {
       operations.back().expiry_ms = step.ttl.count();
     }
     if (adds) ExpressAddition(BitsOf(step.value), operations.back(), values.emplace_back());
+    ExpressMoney(step, operations.back(), values.emplace_back());
   }
   caller.store.Transact(
       operations, [=, this, then = caller.then](Status status, std::span<const Outcome> outcomes) {
@@ -280,14 +331,36 @@ void Recorder::Transact(const Caller& caller, size_t index) {
           call.steps.resize(outcomes.size());
           if (status.ok()) return ReadOutcomes(call, outcomes);
           failed_checks.Add();
-          for (Step& step : call.steps) step.applied = &step != &call.steps.back();
+          if (wire::ComparesIntegers(call.steps.back().condition)) failed_bounds.Add();
+          for (Step& step : call.steps) {
+            step.applied = step.kind == Operation::Kind::kCheck && &step != &call.steps.back();
+            step.report = Operation::Report::kNothing;
+          }
         });
         then();
       });
 }
 
+void Recorder::ExpressMoney(const Step& step, Operation& operation, std::string& text) const {
+  if (const auto payment = history_.payments.find(step.value); payment != history_.payments.end())
+    operation.amount = WalletNumber(payment->second, step.value);
+  if (!wire::ComparesIntegers(step.condition)) return;
+  const bool is_ceiling = step.condition == Operation::Condition::kAtMost;
+  text = std::to_string(WalletNumber(step.bound, is_ceiling ? ~ValueId{0} : kNoValue));
+  operation.expected = text;
+}
+
+bool Recorder::SumIsRight(const Step& step, const Outcome& outcome) const {
+  if (!history_.payments.contains(step.value))
+    return ResultIsRight(step.kind, BitsOf(step.value), outcome);
+  const ValueId sum = step.old_value | step.value;
+  return step.kind == Operation::Kind::kAdd ||
+         outcome.number == WalletNumber(history_.MoneyIn(sum), sum);
+}
+
 // A read of a part is followed by one of the size, and the two count as a read of the value.
 void Recorder::ReadOutcomes(Call& call, std::span<const Outcome> outcomes) {
+  if (call.spans_groups) spanning_calls.Add();
   for (size_t i = 0; i < outcomes.size(); ++i) {
     Step& step = call.steps[i];
     const Outcome& outcome = outcomes[i];
@@ -304,8 +377,8 @@ void Recorder::ReadOutcomes(Call& call, std::span<const Outcome> outcomes) {
     if (step.kind == Operation::Kind::kWatch) last_watches_[step.key] = {call.began, outcome.watch};
     if (step.condition == Operation::Condition::kUnchanged) passed_watches.Add();
     if (!IsTally(step.value)) continue;
-    additions.Add();
-    if (!ResultIsRight(step.kind, BitsOf(step.value), outcome)) {
+    (history_.payments.contains(step.value) ? payments : additions).Add();
+    if (!SumIsRight(step, outcome)) {
       world_.Fail("an addition has a wrong result: " + history_.Describe(call));
     }
   }

@@ -24,6 +24,7 @@ class Recorder {
     std::function<void()> then;
     // If it has a lease: it gives a write up after so long, whatever has become of it.
     std::optional<Duration> patience;
+    uint64_t party = 0;  // For which the store now acts.
   };
 
   // Keys by their ids. `end` may be the number of keys.
@@ -58,6 +59,9 @@ class Recorder {
   ValueId NewValue(size_t size);
   // kNoValue once the tally has had that many.
   ValueId NewAddition(KeyId tally, int count_max);
+  int AdditionCount(KeyId tally) const { return addition_counts_[tally]; }
+  // The wallet must have a bit left.
+  ValueId NewPayment(KeyId wallet, int64_t money);
 
   // A Put, an Erase or a Get if `plain`, which needs one step that such a call can express.
   void Run(const Caller& caller, std::vector<Step> steps, bool plain);
@@ -79,8 +83,8 @@ class Recorder {
 
   // From now on a call may fail because a file that it needs is damaged.
   void AllowDamage() { allows_damage_ = true; }
-  // An operator has given up what these keys held. Their snapshots need not last. `read_copies`
-  // gives the values that running nodes hold of a key.
+  // An operator has given up what these keys held, and so the transactions that had any of them.
+  // Their snapshots need not last. `read_copies` gives the values that running nodes hold of a key.
   using ReadCopies = std::function<std::vector<std::string>(const std::string& key)>;
   void AcceptLoss(const Bounds& keys, const ReadCopies& read_copies);
   // They are open again. The next calls must read every key.
@@ -113,6 +117,8 @@ class Recorder {
   void GiveUp(size_t index);
   void Transact(const Caller& caller, size_t index);
   void EraseRange(const Caller& caller, size_t index);
+  void ExpressMoney(const Step& step, Operation& operation, std::string& text) const;
+  bool SumIsRight(const Step& step, const Outcome& outcome) const;
   void ReadOutcomes(Call& call, std::span<const Outcome> outcomes);
   ValueId IdentifyByStart(std::string_view start, size_t size);
   // Like End(), for a call that may find the snapshot gone.
@@ -132,7 +138,9 @@ class Recorder {
   std::vector<Bounds> lost_ranges_;  // Even one without any of the keys may have held a pin.
   bool allows_damage_ = false;
   std::map<uint32_t, Tick> refused_for_clocks_;  // When a write last was, by its client.
+  std::map<uint32_t, Tick> overtaken_;           // Likewise.
   std::vector<bool> answered_;
+  std::vector<size_t> taking_turns_;               // The calls that may still be doing so.
   std::map<size_t, Duration> earliest_due_times_;  // By the call's index.
   std::vector<Snapshot> snapshots_;
   std::vector<size_t> value_sizes_{0};

@@ -14,11 +14,11 @@ constexpr size_t kMemoryCount = 5;
 class Stage {
  public:
   // The proxy's own lease is short in any case.
-  explicit Stage(Duration lease_timeout = 20ms)
+  explicit Stage(Duration lease_timeout = 20ms, size_t memory_count = kMemoryCount)
       : scene_(Settings{
             .compute_count = 2,
             .compute_lanes = 1,
-            .memory_count = kMemoryCount,
+            .memory_count = memory_count,
             .memory_lanes = 1,
             .lease_timeout = lease_timeout,
             .owner = {.ack_disk = true},
@@ -110,12 +110,25 @@ class Stage {
   // The port then reads it as any input: as new, unless the lease period is no longer the same.
   Status::Code WriteBehindAnother() {
     scene_.Put("trip", "completed");
+    const Status::Code code = WriteAlone();
+    EXPECT_EQ(scene_.Get("trip"), code == Status::Code::kOk ? "started" : "completed");
+    return code;
+  }
+  Status::Code WriteAlone() {
     Send("started");
     scene_.Pass(20ms);
     for (const Duration end = scene_.now() + 10s; !outcome_ && scene_.now() < end;)
       scene_.Pass(1ms);
-    EXPECT_EQ(scene_.Get("trip"), outcome_ == Status::Code::kOk ? "started" : "completed");
     return outcome_.value();
+  }
+  // The same for a transaction whose home is in the added range.
+  Status::Code TransactBehindAnother() {
+    also_writes_ = "user";
+    return WriteBehindAnother();
+  }
+  void RaiseLevel() {
+    for (const size_t index : {0, 1}) scene_.compute(index).directory()->RaiseLevel(kKnownLevel);
+    scene_.Pass(2s);
   }
   void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
 
@@ -171,6 +184,23 @@ class Stage {
     scene_.Pass(end - scene_.now() + 1s);
   }
 
+  // To the second set, which the witness goes on missing. The first set then starts again.
+  void MoveWhollyUnseen(bool wipes_old_nodes) {
+    for (size_t index = 0; index < 6; ++index) {
+      scene_.CutOff(scene_.compute(1), scene_.memory(index), index < 3 ? 6s : 1min);
+      scene_.CutOff(scene_.memory(index), scene_.compute(1), index < 3 ? 6s : 1min);
+    }
+    scene_.MoveToSecondSet(1);
+    for (const size_t index : {0, 1, 2}) {
+      ASSERT_FALSE(scene_.Holds(index, 1));
+      scene_.memory(index).Kill();
+      if (wipes_old_nodes) scene_.memory(index).ReplaceDisks(scene_.memory(index).EmptyDisks());
+      scene_.memory(index).Start();
+    }
+    network_.Reset(scene_.compute(1).host(), /*odds=*/1);
+    scene_.Pass(4s);
+  }
+
   void AbandonAWrite() {
     Send("started");
     scene_.Pass(kLength);
@@ -200,7 +230,10 @@ class Stage {
     if (held_in_) front_end_.origin().birth.lease_period = *std::exchange(held_in_, {});
     outcome_.reset();
     lane_.Post([this, value] {
-      router_->Put("trip", value, [this](Status status) { outcome_ = status.code; });
+      std::vector<Operation> steps = {{Operation::Kind::kPut, "trip", value}};
+      if (also_writes_) steps.push_back({Operation::Kind::kPut, *also_writes_, value});
+      router_->Transact(steps,
+                        [this](Status status, auto /*outcomes*/) { outcome_ = status.code; });
     });
   }
 
@@ -214,6 +247,7 @@ class Stage {
       client::MakeRouter(lane_, {"compute-0"}, client::Shedding::kOff, &front_end_.origin());
   std::optional<Status::Code> outcome_;
   std::optional<lease::LeasePeriod> held_in_;
+  std::optional<std::string_view> also_writes_;
 };
 
 using AbandonedWrites = Scenario;
@@ -301,12 +335,26 @@ TEST_F(AbandonedWrites, NoneThatTheNetworkHeldLandsOnARangeThatHasMovedBackInRea
   }
 }
 
+// Only the range of the transaction's part needs the two nodes.
+TEST_F(AbandonedWrites, NorOnAPartOfATransactionWhoseHomeIsInReach) {
+  for (const bool is_across : {false, true}) {
+    SCOPED_TRACE(is_across);
+    Stage stage;
+    stage.RaiseLevel();
+    stage.AddARange({"memory-0", "memory-3", "memory-4"});
+    stage.MissTwoCopies(700ms);
+    stage.HoldTheClientsBytes();
+    EXPECT_EQ(is_across ? stage.TransactBehindAnother() : stage.WriteBehindAnother(),
+              Status::Code::kBusy);
+  }
+}
+
 TEST_F(AbandonedWrites, NorOnOneOfFourMembersOfWhichThePortMissesTwo) {
   for (const std::array<size_t, 2> missed : {std::array<size_t, 2>{2, 3}, {0, 3}}) {
     Stage stage;
     stage.LeaveFourMembers();
-    stage.HoldTheClientsBytes();
     stage.MissTwoCopies(700ms, missed);
+    stage.HoldTheClientsBytes();
     EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
   }
 }
@@ -320,6 +368,16 @@ TEST_F(AbandonedWrites, NorOnOneThatHasMovedSinceItsCopiesReturned) {
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
 }
 
+TEST_F(AbandonedWrites, NorOnOneThatHasLeftNodesThatHaveForgottenIt) {
+  for (const bool wipes_old_nodes : {false, true}) {
+    Stage stage(20ms, /*memory_count=*/6);
+    stage.MoveWhollyUnseen(wipes_old_nodes);
+    stage.HoldTheClientsBytes();
+    stage.Pass(kLength);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+  }
+}
+
 TEST_F(AbandonedWrites, ARangeThatHasMovedBackInReachSoonTakesNewWrites) {
   Stage stage;
   stage.AddARange();
@@ -330,26 +388,42 @@ TEST_F(AbandonedWrites, ARangeThatHasMovedBackInReachSoonTakesNewWrites) {
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kOk);
 }
 
-TEST_F(AbandonedWrites, TwoStalledNodesRefuseNoWriteToAnotherRange) {
-  for (Duration delay = 0ms; delay < 500ms; delay += 35ms) {
+// The port cannot tell this from a partition that has held the write, and has healed for its
+// client.
+TEST_F(AbandonedWrites, TwoSilentNodesFenceThePortForAllRanges) {
+  for (Duration delay = 105ms; delay < 500ms; delay += 70ms) {
     SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
     Stage stage;
     stage.AddARange({"memory-2", "memory-3", "memory-4"});
     stage.HoldTheClientsBytes();
     stage.Freeze({3, 4}, 300ms);
     stage.Pass(delay);
-    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kOk);
+    EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
   }
 }
 
-// That looks like a partition, and the client may use the key once it has healed.
-TEST_F(AbandonedWrites, ThreeSilentNodesFenceThePortForAllRanges) {
+TEST_F(AbandonedWrites, AndAgainWhenTheyReturn) {
   Stage stage;
   stage.AddARange({"memory-2", "memory-3", "memory-4"});
+  stage.Freeze({3, 4}, 600ms);
+  stage.Pass(300ms);
   stage.HoldTheClientsBytes();
-  stage.Freeze({2, 3, 4}, 300ms);
-  stage.Pass(1s);
+  stage.Pass(400ms);
   EXPECT_EQ(stage.WriteBehindAnother(), Status::Code::kBusy);
+}
+
+TEST_F(AbandonedWrites, ButTheyRefuseNoNewWriteToAnotherRangeNorAnOldOneThatNobodyOvertook) {
+  for (Duration delay = 0ms; delay < 500ms; delay += 35ms) {
+    SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
+    for (const bool is_old : {false, true}) {
+      Stage stage;
+      stage.AddARange({"memory-2", "memory-3", "memory-4"});
+      if (is_old) stage.HoldTheClientsBytes();
+      stage.Freeze({3, 4}, 300ms);
+      stage.Pass(delay);
+      EXPECT_EQ(is_old ? stage.WriteAlone() : stage.WriteBehindAnother(), Status::Code::kOk);
+    }
+  }
 }
 
 TEST_F(AbandonedWrites, NoneLandsAfterAPauseThatTheWitnessShares) {

@@ -198,6 +198,14 @@ TEST_F(ExpiryAcrossRanges, RightClocksStopNoReadThoughOneRangeLacksAMemberAfterA
   EXPECT_EQ(counts, std::set<size_t>{0});
 }
 
+TEST_F(ExpiryAcrossRanges, ARangeWhoseClocksStandJustShortOfAStopIsExcused) {
+  WritePairs(0s);
+  for (const size_t index : {0, 1, 2, 3, 4, 5})
+    scene.memory(index).host().SetPace(scene.now(), /*percent=*/1);
+  const auto stop = static_cast<UnixMs>(first_deadline);
+  EXPECT_TRUE(scene.Call(wire::Hold{.key = "a", .stop = {wire::TimeStop{stop, stop - 20, 1}}}));
+}
+
 TEST_F(ExpiryAcrossRanges, AReaderThatVanishesDelaysExpiryButShowsNoKeyLate) {
   WritePairs(0s);
   ASSERT_TRUE(scene.Call(wire::Hold{.key = "a", .stop = {first_deadline, first_deadline, 1}}));

@@ -729,6 +729,39 @@ TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
   EXPECT_EQ(scene.Get("x"), "v");
 }
 
+// The range of the keys below "m" then has a time that is 1,000 h ahead. All clocks are right.
+void LeadLowerRange(Scene& scene) {
+  scene.compute().directory()->SetRoster({{"compute-0"}});
+  FinishUpgrade(scene);
+  ASSERT_TRUE(scene.Call(wire::Split{"m"}));
+  ASSERT_EQ(scene.Write({Expiring("a", "v", 720h)}), Code::kOk);
+  AcceptClocksOffBy(scene, {0, 1, 2}, 1000h);
+  scene.Pass(20s);
+  ASSERT_EQ(scene.Get("a"), "no value");
+  AcceptClocksOffBy(scene, {0, 1, 2}, 0h);
+  scene.Pass(2s);
+}
+
+TEST_F(Scenario, AHomeWhoseTimeIsAheadEndsNoKeyOfAPart) {
+  Scene scene(3);
+  LeadLowerRange(scene);
+  ASSERT_EQ(scene.Write({Expiring("x", "v", 720h)}), Code::kOk);
+  std::vector<Outcome> outcomes;
+  const Code code = scene.Write(
+      {{.kind = Kind::kRead, .key = "x", .report = Operation::Report::kValue}, {Kind::kPut, "b"}},
+      &outcomes);
+  EXPECT_TRUE(code == Code::kBusy || outcomes.at(0).was_present);
+  EXPECT_EQ(scene.Get("x"), "v");
+}
+
+TEST_F(Scenario, APartWhoseTimeIsAheadDropsNoAcknowledgedKey) {
+  Scene scene(3);
+  LeadLowerRange(scene);
+  ASSERT_EQ(scene.Write({Expiring("b", "v", 1h)}), Code::kBusy);
+  const Code code = scene.Write({Expiring("b", "v", 1h), {Kind::kPut, "x"}});
+  EXPECT_EQ(scene.Get("b"), code == Code::kOk ? "v" : "no value");
+}
+
 TEST_F(Scenario, ARangeIsJoinedToOneWhoseTimeIsLaterButRight) {
   Scene scene(3);
   const Route upper = scene.Call(wire::Split{"m"}).value();

@@ -19,7 +19,7 @@ constexpr Operation kClear{Kind::kEraseRange, "j", "l"};
 
 class Stage : public Scene {
  public:
-  Stage() : Scene(3) { Pass(1s); }
+  explicit Stage(size_t memory_count = 3) : Scene(memory_count) { Pass(1s); }
 
   // What is done next comes after the due time.
   void BecomeDue() {
@@ -271,6 +271,28 @@ TEST_F(OvertakenWrites, ASlowFailOverAloneRefusesNothing) {
   stage.due = stage.now() + 90ms;
   stage.FailOverAfter(2s);
   EXPECT_EQ(stage.WriteLate({Put("k")}), Code::kOk);
+}
+
+TEST_F(OvertakenWrites, NorDoSeveralThoughEachWritesToTheReplicas) {
+  Stage stage;
+  stage.Put("k", "earlier");
+  stage.BecomeDue();
+  for (int count = 0; count < 3; ++count) stage.FailOverAfter(50ms);
+  EXPECT_EQ(stage.WriteLate({kClear}), Code::kOk);
+}
+
+// No node that saw the use, or the take-over after it, is left.
+TEST_F(OvertakenWrites, OwnersThatServeNothingPassAUseOnToNewCopies) {
+  for (const bool is_used : {false, true}) {
+    Stage stage(6);
+    stage.BecomeDue();
+    if (is_used) stage.Get("k");
+    stage.FailOverAfter(50ms);
+    stage.MoveToSecondSet(1);
+    stage.first.range.replicas = kSecondSet;
+    stage.FailOverAfter(50ms);
+    EXPECT_EQ(stage.WriteLate({kClear}), is_used ? Code::kBusy : Code::kOk);
+  }
 }
 
 TEST_F(OvertakenWrites, BothPartsOfASplitKeepTheirUses) {

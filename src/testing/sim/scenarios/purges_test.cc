@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/view/node_client.h"
+#include "protocol/wire/operations.h"
 #include "protocol/wire/purge_calls.h"
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -19,15 +20,21 @@ const Settings kSettings = {.compute_count = 1,
 const Names kMovedSet = {"memory-0", "memory-1", "memory-3"};
 constexpr std::string_view kSecret = "a rider's phone number";
 
-// Keeps asking some memory nodes to purge the first range's keys as of now.
+// Keeps asking some memory nodes to purge keys as of now.
 class Purging final : public Node {
  public:
   Purging(Scene& scene, uint64_t id, Bounds keys, Names nodes)
       : Node(scene.network(), kSettings, "purge-" + std::to_string(id)),
         scene_(scene),
-        request_{id, std::move(keys), {{1, scene.Call(wire::PreparePurge{1}).value().at}}},
+        request_{id, std::move(keys), {}},
         nodes_(std::move(nodes)),
-        loop_(process_.emplace(scene.network(), host_).AddLoop()) {}
+        loop_(process_.emplace(scene.network(), host_).AddLoop()) {
+    for (const wire::Report::Reply report = scene.Call(wire::Report{}).value();
+         const wire::OwnedRange& owned : report.ranges) {
+      const RangeId range = owned.route.range.id;
+      request_.marks.push_back({range, scene.Call(wire::PreparePurge{range}).value().at});
+    }
+  }
   ~Purging() { process_->Stop(); }
 
   void AskFor(Duration time) {
@@ -57,7 +64,7 @@ class Purging final : public Node {
 
  private:
   Scene& scene_;
-  const wire::Purge request_;
+  wire::Purge request_;
   const Names nodes_;
   Loop& loop_;
   control::NodeClient client_{loop_};
@@ -174,6 +181,25 @@ TEST_F(Scenario, ACopyOfAnUncleanCopyIsPurgedToo) {
   ASSERT_TRUE(purge.Completes());
   EXPECT_NE(purge.clean, before);
   EXPECT_FALSE(HasSecret(scene.memory(3)));
+}
+
+TEST_F(Scenario, APurgeRemovesAValueFromTheLogOfItsTransactionsHome) {
+  Scene scene(kSettings);
+  scene.compute().directory()->RaiseLevel(kKnownLevel);
+  ASSERT_TRUE(scene.Call(wire::Split{"m"}));
+  scene.Pass(2s);
+  bool is_open = false;
+  scene.UseClient(0, [&](Store& store) {
+    store.OpenFeed({}, [&](Status status, std::string_view /*cursor*/) { is_open = status.ok(); });
+  });
+  scene.Pass(1s);
+  ASSERT_TRUE(is_open);
+  EXPECT_EQ(scene.Write({{Operation::Kind::kPut, "x", kSecret}, {Operation::Kind::kPut, "a", "v"}}),
+            Status::Code::kOk);
+  scene.Put("x", "anonymous");
+  Purging purge(scene, 1, {"x", "y"}, kFirstSet);
+  ASSERT_TRUE(purge.Completes());
+  EXPECT_FALSE(HasSecret(scene.memory(0)));
 }
 
 TEST_F(Scenario, APurgeKeepsTheChangesThatWereMadeWhileItWaitedForReaders) {

@@ -1,13 +1,16 @@
 // Recoveries by the real plan: each key comes from its latest copy, and that copy stays whole.
 
 #include "control/recovery/reopening.h"
+#include "protocol/wire/intent_calls.h"
+#include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
 namespace {
 
 // With those routes in the map, and the nodes that are down declared lost.
-std::vector<wire::Take> Plan(Scene& scene, size_t memory_count, const std::vector<Route>& map) {
+std::vector<control::Reopening> Reopenings(Scene& scene, size_t memory_count,
+                                           const std::vector<Route>& map) {
   control::ClusterState state;
   control::Survey survey;
   for (const Route& route : map) state.routes[route.range.id] = route;
@@ -25,13 +28,18 @@ std::vector<wire::Take> Plan(Scene& scene, size_t memory_count, const std::vecto
     for (const RangeId id : held) inventory.replicas.push_back(node.service()->Find(id)->Summary());
     survey.inventories[node.name()].reply = inventory;
   }
-  std::vector<wire::Take> takes;
-  const auto add = [&](const std::vector<control::Reopening>& reopenings) {
-    for (const control::Reopening& reopening : reopenings) takes.push_back(reopening.take.value());
-  };
   const auto view = control::ClusterView::Draw(state, survey);
-  add(control::PlanReopenings(state, survey, view, ""));
-  for (const Bounds& gap : view.gaps) add(control::PlanRefounding(gap, state, survey, view, ""));
+  std::vector<control::Reopening> all = control::PlanReopenings(state, survey, view, "");
+  for (const Bounds& gap : view.gaps)
+    std::ranges::copy(control::PlanRefounding(gap, state, survey, view, ""),
+                      std::back_inserter(all));
+  return all;
+}
+
+std::vector<wire::Take> Plan(Scene& scene, size_t memory_count, const std::vector<Route>& map) {
+  std::vector<wire::Take> takes;
+  for (const control::Reopening& reopening : Reopenings(scene, memory_count, map))
+    takes.push_back(reopening.take.value());
   return takes;
 }
 
@@ -114,6 +122,90 @@ TEST_F(Scenario, ARecoveryTakesJoinedKeysFromACopyFromBeforeTheirSplit) {
   Recover(scene, 6, {joined});
   EXPECT_EQ(scene.Get("a"), "second");
   EXPECT_EQ(scene.Get("x"), "first");
+}
+
+// The keys below "m" are on the nodes that will lose their disks, and the others are safe.
+class CutTransfers : public Scenario {
+ protected:
+  CutTransfers() {
+    RaiseLevel();
+    upper_ = scene_.Call(wire::Split{"m"}).value();
+    scene_.MoveToSecondSet(upper_.range.id);
+    upper_ = RouteOf(scene_, "x");
+    for (const char* key : {"a", "x"}) {
+      wire::EncodeOperation(transfer_, {.kind = Operation::Kind::kAdd, .key = key, .amount = 1});
+    }
+  }
+
+  void RaiseLevel() {
+    scene_.compute().directory()->RaiseLevel(kKnownLevel);
+    scene_.Pass(2s);
+  }
+  uint64_t WallTime() const { return (kWallTimeAtStart + scene_.now()).count(); }
+  wire::Write Transfer() {
+    return {.client = 5, .number = WallTime(), .operations = transfer_.view()};
+  }
+  void GoBackTo(MemoryNode::Disks disks) {
+    const Route lower = RouteOf(scene_, "a");
+    KeepOnly(scene_, std::move(disks));
+    RaiseLevel();
+    ASSERT_TRUE(scene_.Take(upper_));
+    plan_ = Reopenings(scene_, 6, {lower, upper_});
+    ASSERT_EQ(plan_.size(), 1);
+    Recover(scene_, 6, {lower, upper_});
+  }
+
+  Scene scene_{6};
+  Route upper_;
+  Buffer transfer_;
+  std::vector<control::Reopening> plan_;
+};
+
+TEST_F(CutTransfers, OneInDoubtIsNotAppliedAgainInTheGroupThatKeptIt) {
+  MemoryNode::Disks disks = scene_.memory(0).CopyDisks();
+  wire::Write write = Transfer();
+  ASSERT_TRUE(scene_.Call(write));
+  ASSERT_EQ(scene_.Get("x"), "1");
+  GoBackTo(std::move(disks));
+  write.in_doubt = true;
+  Fixed64 floor = UINT64_MAX;
+  scene_.BeginCall(write, [&](const auto& result) {
+    EXPECT_TRUE(result.code == rpc::Code::kStaleNumber && Decode(result.detail, floor));
+  });
+  scene_.Pass(1s);
+  EXPECT_EQ(scene_.Get("x"), "1");
+  // The client's later numbers stay with the clocks.
+  EXPECT_LE(floor + wire::Write::kHorizonLag.count(), WallTime());
+  EXPECT_TRUE(scene_.Call(Transfer()));
+  EXPECT_EQ(scene_.Get("x"), "2");
+}
+
+TEST_F(CutTransfers, ThePlanHasATimeBetweenTheLastWholeOneAndTheFirstThatIsCut) {
+  for (const bool is_open_in_copy : {false, true}) {
+    SCOPED_TRACE(is_open_in_copy);
+    ASSERT_TRUE(scene_.Call(Transfer()));
+    scene_.Pass(1s);
+    const uint64_t whole = WallTime();
+    // A copy that has restarted applies a record only if a later one says that it has committed.
+    for (const char* key : {"b", "d"}) scene_.Put(key, "");
+    scene_.Pass(1s);
+    const uint64_t cut = WallTime();
+    if (is_open_in_copy) {
+      Buffer step;
+      wire::EncodeOperation(step, {.kind = Operation::Kind::kAdd, .key = "c", .amount = 1});
+      const std::string item = Encoded(Encoded(
+          wire::IntentCall{.intent = 7, .operations = step.view(), .own_key = "x", .number = cut}));
+      ASSERT_TRUE(scene_.Call(wire::IntentBatch{item}));
+      scene_.Pass(100ms);
+      for (const char* key : {"b", "d"}) scene_.Put(key, "");
+      scene_.Pass(700ms);
+    }
+    MemoryNode::Disks disks = scene_.memory(0).CopyDisks();
+    ASSERT_TRUE(scene_.Call(Transfer()));
+    GoBackTo(std::move(disks));
+    EXPECT_GE(plan_.at(0).whole_until, whole / (1ms / 1ns));
+    EXPECT_LE(plan_.at(0).whole_until, cut / (1ms / 1ns));
+  }
 }
 
 // Its log has the first recovery's join of no keys, beyond its last checkpoint.

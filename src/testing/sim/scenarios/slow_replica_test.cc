@@ -73,6 +73,25 @@ TEST_F(Scenario, ReadsThatAreLateForTheirSizeAreNotAllHedged) {
   EXPECT_LE(hedges.value() - before, 70);
 }
 
+// With round trips of 2 ms, a mark would take longer than the third copy.
+TEST_F(Scenario, WithoutWitnessesEtcdIsAskedOnlyOnceTheThirdCopyIsSeveralRoundTripsLate) {
+  Scene scene(3);
+  const auto set_lag = [&](size_t index, Duration lag) {
+    scene.network().SetLag(scene.compute().host(), scene.memory(index).host(), lag);
+  };
+  for (const size_t index : {0, 1, 2}) set_lag(index, 2ms);
+  for (int count = 0; count < 200; ++count) scene.Put("x", "even");
+  const auto leaves_mark = [&](Duration lag) {
+    const uint64_t before = scene.memory(0).mark().journal_durable_end;
+    set_lag(2, lag);
+    scene.Put("x", "late");
+    scene.Pass(lag);
+    return scene.memory(0).mark().journal_durable_end != before;
+  };
+  EXPECT_FALSE(leaves_mark(8ms));
+  EXPECT_TRUE(leaves_mark(20ms));
+}
+
 // The two directions of its link open briefly and in turn, so it never holds the latest commit.
 TEST_F(Scenario, ANewCopyThatAlwaysTrailsJoinsUnderSteadyWrites) {
   for (const Duration trail : {10ms, 40ms}) {

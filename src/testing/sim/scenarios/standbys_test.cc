@@ -82,6 +82,17 @@ TEST_P(Standby, HidesAnOwnerThatBeatsButCannotReachMostReplicas) {
   }
 }
 
+// The other nodes own nothing, so at first each has room for one range.
+TEST_P(Standby, TakesAllRangesOfAnOwnerThatStaysStuck) {
+  const Names keys = {"b", "c", "d", "e", "f", "g", "h", "i"};
+  for (const std::string& key : keys) ASSERT_TRUE(scene_.Call(wire::Split{key}));
+  WriteFor(6s);
+  for (const size_t index : {0, 1}) scene_.CutOffFromCompute(index, 8s);
+  const Duration began = scene_.now();
+  for (const std::string& key : keys) scene_.Put(key, "written");
+  EXPECT_LT((scene_.now() - began) / 1ms, 1500);
+}
+
 TEST_P(Standby, KeepsStillIfTheOwnerMissesOnlyOneReplica) {
   scene_.CutOffFromCompute(0, 200ms);
   WriteFor(1s);

@@ -1,8 +1,6 @@
 // An owner's machine is paused together with its clock, and nobody takes its range. So by that
 // clock the deadline of a write from before the pause is still ahead.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -110,13 +108,13 @@ TEST_F(StoppedClocks, NorDoTwoThatAnswerBeforeTheThird) {
   });
 }
 
-// journal/bugs/a-slow-answer-hides-a-pause.md
-TEST_F(StoppedClocks, OpenBugNorDoTwoWhileTheThirdIsSilent) {
+// No node can tell this from the third's death without any pause, in which a write must be served.
+// See journal/where-no-fix-exists.md.
+TEST_F(StoppedClocks, TwoDoWhileTheThirdIsSilent) {
   Stage stage(kPut, -21ms);
   for (const size_t index : {0, 1}) stage.Pause(stage.scene().memory(index));
   stage.DelayWitness(2, 100ms);
-  const std::string last = stage.AfterALaterWrite();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last, "later"), "abandoned");
+  EXPECT_EQ(stage.AfterALaterWrite(), "abandoned");
 }
 
 TEST_F(StoppedClocks, NoLookupMissesAnOldWriteThatLands) {

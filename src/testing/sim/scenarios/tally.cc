@@ -13,6 +13,7 @@ namespace {
 using Kind = Operation::Kind;
 
 constexpr std::string_view kMark = "}tally";
+constexpr std::string_view kWalletMark = "}wallet";
 
 }  // namespace
 
@@ -29,7 +30,12 @@ std::string TallyName(std::string_view group, Kind kind) {
   return fmt::format("{}{}{}", group, kMark.substr(1), static_cast<int>(kind));
 }
 
+std::string WalletName(std::string_view group, size_t index) {
+  return fmt::format("{}{}{}", group, kWalletMark.substr(1), index);
+}
+
 std::optional<Kind> TallyKind(std::string_view key) {
+  if (key.find(kWalletMark) != std::string_view::npos) return Kind::kAdd;
   if (key.find(kMark) == std::string_view::npos) return std::nullopt;
   return static_cast<Kind>(key.back() - '0');
 }
@@ -49,6 +55,8 @@ std::optional<uint64_t> ReadTally(Kind kind, std::string_view bytes) {
   uint64_t bits = 0;
   if (kind == Kind::kIncrement || kind == Kind::kIncrementFloat) {
     bits = ParseInteger(bytes).value_or(0);
+  } else if (kind == Kind::kAdd) {
+    bits = BitsOf(ParseInteger(bytes).value_or(0));
   } else {
     for (size_t place = 0; place < bytes.size(); ++place) {
       if (kind == Kind::kOverwrite && bytes[place] == '\0') continue;

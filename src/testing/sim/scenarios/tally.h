@@ -6,6 +6,7 @@
 
 // A tally is a key that is only ever added to, by one of the steps that work out a new value from
 // the old. Each addition has a bit of its own, so a value shows exactly which of them have landed.
+// A wallet is a tally whose number also holds money, above those bits.
 namespace weir::sim {
 
 inline constexpr int kTallyBitCount = 48;
@@ -17,11 +18,18 @@ inline ValueId TallyValue(KeyId key, uint64_t bits) {
 inline bool IsTally(ValueId value) { return value >> kTallyBitCount != 0; }
 inline uint64_t BitsOf(ValueId value) { return value & ((ValueId{1} << kTallyBitCount) - 1); }
 
+inline KeyId KeyOf(ValueId tally) { return (tally >> kTallyBitCount) - 1; }
+
+inline int64_t WalletNumber(int64_t money, ValueId additions) {
+  return money * (int64_t{1} << kTallyBitCount) + static_cast<int64_t>(BitsOf(additions));
+}
+
 // The values of the writes that this one shows: itself, or a tally's additions.
 std::vector<ValueId> WritesShownBy(ValueId value);
 
-// A key's name tells the kind of step that adds to it, if it is a tally.
+// A key's name tells the kind of step that adds to it, if it is a tally. A wallet's is kAdd.
 std::string TallyName(std::string_view group, Operation::Kind kind);
+std::string WalletName(std::string_view group, size_t index);
 std::optional<Operation::Kind> TallyKind(std::string_view key);
 
 // Fills in what the step needs to add that one bit. `text` must outlast it.

@@ -40,6 +40,14 @@ bool ComputeNode::HasLog(uint32_t lane, RangeId range, Epoch epoch) const {
   return found;
 }
 
+bool ComputeNode::HasTransactions() const {
+  bool found = false;
+  for (const auto& lane : lanes_) {
+    lane->VisitLogs([&](const owner::Replicator& log) { found |= log.state().has_transactions(); });
+  }
+  return found;
+}
+
 void ComputeNode::Kill() {
   network_.Listen(host_, nullptr);
   if (process_) process_->Stop();
@@ -136,7 +144,7 @@ void MemoryNode::Start() {
   lease_monitor_.emplace(
       *lease_loop, service_->replica_sets(),
       [this](auto only, auto visit) { service_->VisitReplicas(only, visit); },
-      [this] { return level_; });
+      [this] { return level_; }, environment.memory_nodes, /*has_run_before=*/boot_id_ > 0);
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
     if (endpoint.service == io::Service::kLease) {
       return {lease_loop, [this](auto stream) { lease_monitor_->Accept(std::move(stream)); }};

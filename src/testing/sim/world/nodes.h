@@ -58,6 +58,9 @@ class ComputeNode final : public Node {
   // Whether the lane still has the log that it won in that epoch.
   bool HasLog(uint32_t lane, RangeId range, Epoch epoch) const;
 
+  // Whether any of its logs has an intent or a delivery.
+  bool HasTransactions() const;
+
   uint16_t lane_count() const { return settings_.compute_lanes; }
   LaneId lane_id(uint32_t lane) const { return {name(), lane, name()}; }
   // Null while it is down.

@@ -40,7 +40,7 @@ Loop::~Loop() {
 uint64_t Loop::WallTime() const {
   const Duration time = host_.wall_offset + host_.Ticks(world_.now());
   if (host_.is_memory_node) world_.NoteClockError(host_.name, time - world_.now());
-  return (kWallTimeAtStart + time).count();
+  return (kWallTimeAtStart + time).count() + wall_reading_count_++;
 }
 
 void Loop::Post(Task task) {
@@ -88,6 +88,7 @@ void Loop::ScheduleTurn(Duration time) {
 }
 
 void Loop::Turn() {
+  wall_reading_count_ = 0;
   world_.set_actor(host_.name);
   turning_ = true;
   BeginTurn(ReadClock());

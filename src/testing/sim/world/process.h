@@ -87,6 +87,8 @@ class Loop final : public io::Loop, public Thread {
   std::vector<std::shared_ptr<Socket>> readable_;
   std::vector<std::shared_ptr<Socket>> writable_;
   std::vector<Duration> scheduled_;  // The times of its events in the world, latest first.
+  // In this turn. Each adds a nanosecond, since a real wall clock moves while now() does not.
+  mutable uint64_t wall_reading_count_ = 0;
   bool turning_ = false;
   bool stopped_ = false;
 };

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "commands/backup/session.h"
+#include "protocol/wire/secondary_calls.h"
+
+namespace weir::backup {
+
+// Decides a cluster's phases in its first range, and carries them to the others. It keeps nothing
+// that another process would need, so any number may do this at once, or stop at any moment.
+class Phases {
+ public:
+  Phases(const Target& target, WorkerPool& worker_pool) : session_(target, worker_pool) {
+    session_.LearnRoutes();
+  }
+
+  // Each of these returns once all ranges have entered the present phase, or a later one.
+  absl::Status Refresh() { return Enter({}, std::nullopt); }
+  // It comes next, unless another was quicker.
+  absl::Status Propose(log::Phase next);
+  // Makes the cluster read-only, and binds it to that primary unless the id is empty.
+  absl::Status Demote(const std::string& primary);
+  absl::Status NoteLoaded(const Bounds& keys) { return Enter(phase(), keys); }
+
+  const log::Phase& phase() const { return first_.phase; }
+  const log::Secondary& first() const { return first_; }
+  // The highest of any range, when the phase was carried to it.
+  Epoch spoiled() const { return phase().follows() ? spoiled_ : 0; }
+  bool is_spoiled() const { return spoiled() != 0; }
+  Session& session() { return session_; }
+
+ private:
+  absl::Status Enter(log::Phase phase, std::optional<Bounds> loaded);
+  absl::Status AskFirst(const wire::EnterPhase& request);
+  // Returns the latest phase that any range is in.
+  absl::StatusOr<log::Phase> Spread();
+
+  Session session_;
+  log::Secondary first_;
+  std::optional<uint64_t> spread_number_;
+  Epoch spoiled_ = 0;
+};
+
+}  // namespace weir::backup

@@ -1,0 +1,281 @@
+#include "compute/owner/transactions/locks.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace weir::owner {
+namespace {
+
+using Mode = log::Lock::Mode;
+
+constexpr Rank kNoRank = UINT64_MAX;
+constexpr Duration kExpiryPeriod = 100ms;
+
+bool Conflict(Mode a, Mode b) { return a != b || a == Mode::kWrite; }
+
+Mode ModeOfInterval(const Demand& demand) {
+  return demand.kind == Demand::Kind::kRead ? Mode::kRead : Mode::kWrite;
+}
+
+}  // namespace
+
+struct Locks::Waiter {
+  Waiter(Locks& its_locks, Demand its_demand) : locks(&its_locks), demand(std::move(its_demand)) {}
+  Waiter(const Waiter&) = delete;
+  Waiter& operator=(const Waiter&) = delete;
+  ~Waiter() {
+    if (locks != nullptr) locks->Remove(*this);
+  }
+
+  Locks* locks;
+  Demand demand;  // Its keys point into the table.
+  Place place;
+  Rank barrier = 0;
+  Instant since;
+  Wake wake;  // Null once it has run.
+  Ticket self;
+};
+
+Locks::~Locks() {
+  std::vector<Ticket> detached;
+  for (const auto& [place, waiter] : waiters_) {
+    waiter->locks = nullptr;
+    detached.push_back(std::move(waiter->self));
+  }
+}
+
+bool Locks::Key::IsHeldAgainst(Mode mode) const {
+  return is_written || (reader_count > 0 && mode != Mode::kRead) ||
+         (!adders.empty() && mode != Mode::kAdd);
+}
+
+bool Locks::Key::HasRoomFor(const Demand::Key& addition) const {
+  const absl::int128 lowest = debits + addition.value + std::min<int64_t>(addition.amount, 0);
+  const absl::int128 highest = credits + addition.value + std::max<int64_t>(addition.amount, 0);
+  return lowest >= std::max(floor, addition.floor) &&
+         highest <= std::min(ceiling, addition.ceiling);
+}
+
+const Locks::Key* Locks::Find(std::string_view key) const {
+  const auto found = keys_.find(absl::string_view(key.data(), key.size()));
+  return found != keys_.end() ? &found->second : nullptr;
+}
+
+bool Locks::HidesKnown(std::string_view key) const {
+  const Key* found = Find(key);
+  return found != nullptr && found->is_hidden();
+}
+
+bool Locks::Hides(const Bounds& keys) const {
+  return std::any_of(keys_.begin(), keys_.end(), [&](const Named& key) {
+    return keys.Contains(key.first) && key.second.is_hidden();
+  });
+}
+
+bool Locks::Admits(Demand& demand) const {
+  if (!IsFreeFor(demand)) return false;
+  bool fits = true;
+  for (Demand::Key& key : demand.keys) {
+    const Key* found = key.mode == Mode::kAdd ? Find(key.key) : nullptr;
+    if (found == nullptr || found->HasRoomFor(key)) continue;
+    key.mode = Mode::kWrite;
+    demand.yields_to = loop_.WallTime();
+    fits = false;
+  }
+  return fits;
+}
+
+bool Locks::IsFreeFor(const Demand& demand) const {
+  const auto stands_in_way = [&](const Key& key, Mode mode) {
+    if (demand.kind == Demand::Kind::kRead) return key.is_hidden();
+    const auto own = key.adders.lower_bound({demand.client, 0});
+    return key.IsHeldAgainst(mode) ||
+           (own != key.adders.end() && *own < std::pair(demand.client, demand.floor));
+  };
+  if (const std::optional<Bounds>& keys = demand.interval) {
+    return std::none_of(keys_.begin(), keys_.end(), [&](const Named& key) {
+      return keys->Contains(key.first) && stands_in_way(key.second, ModeOfInterval(demand));
+    });
+  }
+  return std::ranges::none_of(demand.keys, [&](const log::Lock& lock) {
+    const Key* found = Find(lock.key);
+    return (found != nullptr && stands_in_way(*found, lock.mode)) ||
+           (demand.kind == Demand::Kind::kPrepare &&
+            OldestAgainst(lock, &Key::barriers) < std::max(demand.rank, demand.waits_for));
+  });
+}
+
+Rank Locks::OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const {
+  if (waiters_.empty()) return kNoRank;
+  Rank oldest = kNoRank;
+  if (const Key* found = Find(lock.key)) {
+    const Ranks& waiters = found->*ranks;
+    for (const Mode mode : {Mode::kRead, Mode::kAdd, Mode::kWrite}) {
+      const auto first = waiters.lower_bound({mode, 0});
+      if (first != waiters.end() && first->first == mode && Conflict(mode, lock.mode))
+        oldest = std::min(oldest, first->second);
+    }
+  }
+  for (const auto& [place, waiter] : interval_waiters_) {
+    const Demand& demand = waiter->demand;
+    if (Conflict(ModeOfInterval(demand), lock.mode) && demand.interval->Contains(lock.key))
+      return std::min(oldest, demand.rank);
+  }
+  return oldest;
+}
+
+std::optional<Rank> Locks::OldestBehind(const log::Intent& intent) const {
+  Rank oldest = kNoRank;
+  bool is_awaited = false;
+  for (const log::Lock& lock : intent.locks) {
+    oldest = std::min(oldest, OldestAgainst(lock, &Key::waiters));
+    // An addition may wait for an earlier one of its client.
+    is_awaited = is_awaited || !Find(lock.key)->waiters.empty();
+  }
+  return is_awaited || oldest != kNoRank ? std::optional(oldest) : std::nullopt;
+}
+
+std::optional<Duration> Locks::LongestWait() const {
+  std::optional<Duration> longest;
+  for (const auto& [place, waiter] : waiters_) {
+    if (waiter->wake != nullptr) longest = std::max(longest, {loop_.now() - waiter->since});
+  }
+  return longest;
+}
+
+Locks::Named& Locks::FindOrAdd(std::string_view key) {
+  return *keys_.try_emplace(absl::string_view(key.data(), key.size())).first;
+}
+
+void Locks::RemoveIfUnused(const Named& key) {
+  if (!key.second.is_used()) keys_.erase(keys_.find(key.first));
+}
+
+Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
+  auto waiter = std::make_shared<Waiter>(*this, demand);
+  waiter->barrier = std::max({demand.rank, demand.yields_to, demand.waits_for});
+  waiter->place = {demand.rank, ++waiter_count_};
+  waiter->since = loop_.now();
+  waiter->wake = std::move(wake);
+  for (Demand::Key& wanted : waiter->demand.keys) {
+    auto& [name, key] = FindOrAdd(wanted.key);
+    wanted.key = name;
+    key.waiters.emplace(wanted.mode, demand.rank);
+    key.barriers.emplace(wanted.mode, waiter->barrier);
+  }
+  waiters_.emplace(waiter->place, waiter.get());
+  if (demand.interval) interval_waiters_.emplace(waiter->place, waiter.get());
+  if (IsFreeFor(waiter->demand)) ReviewSoon();
+  expiry_timer_.Within(kExpiryPeriod);
+  on_wait_();
+  return waiter;
+}
+
+void Locks::Detach(Ticket ticket) { ticket->self = std::move(ticket); }
+
+void Locks::Remove(Waiter& waiter) {
+  for (const Demand::Key& wanted : waiter.demand.keys) {
+    Named& key = FindOrAdd(wanted.key);
+    Ranks& waiters = key.second.waiters;
+    Ranks& barriers = key.second.barriers;
+    waiters.erase(waiters.find({wanted.mode, waiter.demand.rank}));
+    barriers.erase(barriers.find({wanted.mode, waiter.barrier}));
+    RemoveIfUnused(key);
+  }
+  waiters_.erase(waiter.place);
+  interval_waiters_.erase(waiter.place);
+  ReviewSoon();
+}
+
+void Locks::OnOpened(const log::Intent& intent) {
+  for (const log::Lock& lock : intent.locks) {
+    Key& key = FindOrAdd(lock.key).second;
+    WEIR_CHECK(!key.IsHeldAgainst(lock.mode));
+    if (lock.mode == Mode::kRead) {
+      ++key.reader_count;
+    } else if (lock.mode == Mode::kWrite) {
+      key.is_written = true;
+    } else {
+      key.adders.emplace(intent.client, intent.number);
+      (lock.amount < 0 ? key.debits : key.credits) += lock.amount;
+      key.floor = std::max(key.floor, lock.floor);
+      key.ceiling = std::min(key.ceiling, lock.ceiling);
+    }
+  }
+}
+
+void Locks::OnClosed(const log::Intent& intent, Position mark) {
+  for (const log::Lock& lock : intent.locks) {
+    Named& found = FindOrAdd(lock.key);
+    Key& key = found.second;
+    WEIR_CHECK(key.IsHeldAgainst(Mode::kWrite));
+    if (lock.mode == Mode::kRead) {
+      WEIR_CHECK(key.reader_count-- > 0);
+      RemoveIfUnused(found);
+      continue;
+    }
+    if (lock.mode == Mode::kWrite) {
+      WEIR_CHECK(std::exchange(key.is_written, false));
+    } else {
+      key.adders.erase(key.adders.find({intent.client, intent.number}));
+      (lock.amount < 0 ? key.debits : key.credits) -= lock.amount;
+      if (key.adders.empty()) std::tie(key.floor, key.ceiling) = std::pair(INT64_MIN, INT64_MAX);
+    }
+    ++key.closing_count;
+    closing_.Push({mark, &found});
+  }
+  ReviewSoon();
+}
+
+void Locks::Uncover(Position commit) {
+  while (!closing_.empty() && closing_.front().first <= commit) {
+    Named& key = *closing_.Pop().second;
+    --key.second.closing_count;
+    RemoveIfUnused(key);
+    ReviewSoon();
+  }
+}
+
+void Locks::ReviewSoon() {
+  if (!waiters_.empty()) review_.Schedule();
+}
+
+// Oldest first. A callback may add and remove any waiters.
+template <class Test>
+void Locks::WakeIf(bool is_free, Test test) {
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    Waiter& waiter = *next->second;
+    if (waiter.wake == nullptr || !test(waiter)) {
+      ++next;
+      continue;
+    }
+    const Place place = waiter.place;
+    {
+      const Ticket detached = std::move(waiter.self);
+      std::exchange(waiter.wake, nullptr)(is_free);
+    }
+    next = waiters_.upper_bound(place);
+  }
+}
+
+// No wait ends in the turn in which it began, so no order of wakes can keep a turn from ending.
+void Locks::Review() {
+  WakeIf(/*is_free=*/true, [this](const Waiter& waiter) {
+    if (!IsFreeFor(waiter.demand)) return false;
+    if (waiter.since == loop_.now()) review_timer_.Within(1us);
+    return waiter.since != loop_.now();
+  });
+}
+
+void Locks::Expire() {
+  WakeIf(/*is_free=*/false,
+         [this](const Waiter& waiter) { return loop_.now() - waiter.since >= kPatience; });
+  if (!waiters_.empty()) expiry_timer_.Within(kExpiryPeriod);
+}
+
+void Locks::GiveUpWaiters() {
+  WakeIf(/*is_free=*/false, [](const Waiter& /*waiter*/) { return true; });
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,248 @@
+// The stages of Writes that only transactions across groups, and those who meet them, go through.
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "common/base/counter.h"
+#include "compute/owner/writes/writes.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+using Role = Attempt::Role;
+
+// A home whose clock is behind would otherwise pass all who wait, for as long as it is.
+constexpr Duration kSeniorityMax = 500ms;
+
+Counter lock_waits("weir_owner_lock_waits_total",
+                   "Requests that waited for a lock of a transaction across groups");
+
+bool MaySkip(const Attempt& write) {
+  return std::ranges::count(write.all_steps(), Operation::Kind::kIf, &Operation::kind) > 0;
+}
+
+}  // namespace
+
+std::vector<wire::StuckTransaction> Writes::StuckTransactions() const {
+  std::vector<wire::StuckTransaction> stuck;
+  const auto add = [&](std::string_view own, std::string_view other) {
+    if (stuck.size() < wire::StuckTransaction::kCountMax)
+      stuck.push_back({std::string(own), std::string(other)});
+  };
+  const log::RangeState& state = log_.state();
+  for (const log::IntentId id : inquirer_.stuck()) {
+    if (state.intents.Has(id)) add(state.intents.At(id).key(), state.intents.At(id).home);
+  }
+  for (const log::IntentId id : coordinator_.stuck()) {
+    if (!state.deliveries.Has(id)) continue;
+    const log::Delivery delivery = state.deliveries.At(id);
+    add(delivery.home, wire::FirstKeyOf(delivery.operations));
+  }
+  return stuck;
+}
+
+void Writes::OnLockWait() {
+  lock_waits.Add();
+  ++lane_.totals.lock_waits.value;
+  inquirer_.OnWait();
+}
+
+bool Writes::MeetsTransaction(const Attempt& write) const {
+  return siding_.KnowsPredecessorOf(write) ||
+         std::ranges::any_of(write.steps, [&](const auto& step) { return locks_.Knows(step.key); });
+}
+
+bool Writes::RefuseIfBelowLevel(const Attempt& write) {
+  if (log_.state().level >= log::kTransactionsLevel) return false;
+  log_.RaiseLevel(std::min(lane_.directory.level(), lane_.options.known_level));
+  lane_.replies.Fail(write.to, Code::kRetry, "the range has yet to reach the cluster's level");
+  return true;
+}
+
+void Writes::AdmitAcross(Attempt& write) {
+  if (shared_.intake.Passes(admission_.quickest_commit())) return BeginAcross(write);
+  if (!HasRoomToWait(write)) return;
+  const rpc::Sheddable sheddable = lane_.server.sheddable();
+  shared_.intake.Wait(this, [this, kept = Keep(write), sheddable](Intake::Verdict verdict) {
+    EndWait(*kept);
+    OnIntake(*kept, sheddable, verdict);
+  });
+}
+
+// One that would be refused in the end is refused before it takes a lock.
+void Writes::OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict verdict) {
+  if (verdict == Intake::Verdict::kDropped || !lane_.replies.IsOpen(write.to))
+    return lane_.replies.Fail(write.to, Code::kRetry);
+  if (AnswerIfLogged(write) || RefuseIfLate(write)) return;
+  if (write.in_doubt) return BeginAcross(write);
+  const Duration needed = shared_.intake.time_needed();
+  // Who uses the keys of its parts is unknown here. Any other user of this range is a sign of that.
+  if (verdict == Intake::Verdict::kShed &&
+      (sheddable == rpc::Sheddable::kYes || uses_.IsSharedNearDue(write.place, needed))) {
+    return Refuse(write.to, Refusal::kLane);
+  }
+  if (PatienceLeft(write) <= needed || uses_.WillBeOvertaken(write.place, needed))
+    return Refuse(write.to, Refusal::kBacklog);
+  BeginAcross(write);
+}
+
+// It gathers its votes while its predecessor does.
+void Writes::BeginAcross(Attempt& write) {
+  if ((!siding_.KnowsPredecessorOf(write) && RefuseIfOutOfPlace(write)) || !HasRoomToWait(write))
+    return;
+  const Attempt& waiting = siding_.Add(Keep(write));
+  coordinator_.Begin(*waiting.across, waiting.tag, shared_.intake.Begin());
+}
+
+bool Writes::AwaitsVotes(const Attempt& write) const {
+  return write.across && coordinator_.Waits(*write.across);
+}
+
+// The batch's values point into the write, so that stays behind, and a copy goes.
+Writes::Kept Writes::TakeAside(Group& batch) {
+  KeptAttempt& write = batch.undecided();
+  if (HasWaitedTooLong(write)) {
+    TurnAway(write, Code::kBusy, Refusal::kLocked);
+    return {nullptr, {}};
+  }
+  BeginWait(write);
+  Kept copy = Keep(write);
+  write.long_write = copy->long_write;
+  write.across = copy->across;
+  write.tag = 0;
+  if (write.long_write) {
+    write.long_write->values.Forget();
+    write.long_write->effect.reset();
+  }
+  return copy;
+}
+
+Demand Writes::DemandOf(Attempt& write, const Values& values) const {
+  Demand demand{.kind = Demand::Kind::kWrite, .client = write.client, .floor = write.floor()};
+  const Operation& first = write.steps.front();
+  if (first.kind == Operation::Kind::kEraseRange) {
+    demand.interval = {std::string(first.key), std::string(first.value)};
+  } else if (write.long_write) {
+    const std::string group(GroupOf(first.key));
+    demand.interval = {group, PrefixEnd(group)};
+  } else {
+    ListKeys(write.steps, values, MaySkip(write), demand);
+  }
+  // Two whose order changed with each look would wake each other for ever.
+  if (write.arrival == 0) {
+    const Duration age = lane_.loop.now() - lane_.replies.ArrivalOf(write.to);
+    write.arrival = lane_.loop.WallTime() - age.count();
+  }
+  demand.rank = write.across ? write.across->rank() : write.arrival;
+  if (write.role == Role::kPrepare) {
+    demand.kind = Demand::Kind::kPrepare;
+    demand.waits_for = std::exchange(demand.rank, write.call().rank) - kSeniorityMax.count();
+  }
+  return demand;
+}
+
+std::optional<Writes::Stage> Writes::HeedTransactions(Group& batch) {
+  Attempt& write = batch.undecided();
+  if (write.role == Role::kFinish) return Close(batch);
+  if (write.across && write.across->failure() != Code::kOk) {
+    Fail(write, write.across->failure(), write.across->detail());
+    return Stage::kDeciding;
+  }
+  if (AwaitsVotes(write)) {
+    if (Kept waiting = TakeAside(batch)) siding_.Add(std::move(waiting));
+    return Stage::kDeciding;
+  }
+  if (write.tag != 0) siding_.GiveUpPlace(write.tag);
+  if (write.role == Role::kWrite && locks_.empty()) return std::nullopt;
+  Demand demand = DemandOf(write, batch.values());
+  if (locks_.Admits(demand))
+    return write.role == Role::kPrepare ? std::optional(Open(batch, demand)) : std::nullopt;
+  if (Kept waiting = TakeAside(batch)) siding_.AddLocked(std::move(waiting), locks_, demand);
+  return Stage::kDeciding;
+}
+
+Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
+  const Attempt& write = batch.undecided();
+  const wire::IntentCall call = write.call();
+  Buffer& keys = shared_.bodies;
+  keys.Clear();
+  PutVote(write.steps, batch.values(), demand, keys_.watches(), log_.state().time, keys);
+  if (keys.size() > Coordinator::kVotesSizeMax) {
+    Fail(write, Code::kTooLarge, Coordinator::kVotesTooLarge);
+    return Stage::kDeciding;
+  }
+  if (log_.state().intents.Has(call.intent)) {
+    Fail(write, Code::kBusy, "the intent's id is in use");
+    return Stage::kDeciding;
+  }
+  wire::Vote vote{.keys = keys.view(), .time = log_.state().time};
+  if (call.sender != kNobody) {
+    const Instant now = lane_.loop.ExactNow();
+    const Instant used =
+        uses_.LastUseNotBy(KeyUses::Keys::Of(write.steps, write.first_key()), call.sender);
+    vote.unused_us = (now - std::clamp<Instant>(used, now - 1h, now)) / 1us;
+  }
+  Effect effect{.outcomes = std::move(shared_.outcomes)};
+  effect.outcomes.Clear();
+  Encode(effect.outcomes, vote);
+
+  log::Intent intent{call.intent, call.own_key, call.client, call.number, call.floor_distance};
+  intent.locks.assign(demand.keys.begin(), demand.keys.end());
+  shared_.bodies.Clear();
+  Encode(shared_.bodies, intent);
+  return LogAndReuse(batch, std::move(effect), {});
+}
+
+Writes::Stage Writes::Close(Group& batch) {
+  const Attempt& write = batch.undecided();
+  if (!log_.state().intents.Has(write.call().intent)) {
+    // A later owner may have opened it.
+    const auto answer = [&replies = lane_.replies, to = write.to](bool is_closed) {
+      is_closed ? replies.Succeed(to, {})
+                : replies.Fail(to, Code::kRetry, "the range has no quorum");
+    };
+    log_.AfterRound(log_.NextRound(), [&log = log_, answer](bool ours) {
+      ours ? log.AfterCommit(answer) : answer(false);
+    });
+    return Stage::kDeciding;
+  }
+  const UnixMs time = log_.state().time;
+  Effect effect = Evaluate(write.steps, batch.values(), keys_.watches(), {time, time},
+                           std::move(shared_.outcomes));
+  if (effect.failure != wire::Failure::kNone) {
+    Fail(write, Code::kDamaged, "a counter has changed under its lock");
+    return Stage::kDeciding;
+  }
+  effect.outcomes.Clear();
+  shared_.bodies.Clear();
+  return LogAndReuse(batch, std::move(effect), {time, time});
+}
+
+void Writes::LogLinked(const Attempt& write, log::Entry entry,
+                       std::span<const log::Mutation> mutations) {
+  using enum log::Entry::Kind;
+  entry.bodies = shared_.bodies.view();
+  if (write.role == Role::kWrite) {
+    entry.kind = kDecide;
+    log_.AppendEntry(entry, mutations);
+    return coordinator_.OnDecided(*write.across);
+  }
+  entry.id = write.call().intent;
+  if (write.role == Role::kPrepare) {
+    entry.kind = kOpen;
+    log_.AppendEntry(entry, mutations);
+    locks_.OnOpened(log_.state().intents.At(entry.id));
+    return inquirer_.OnOpened();
+  }
+  entry.kind = kClose;
+  shared_.bodies.Append(log_.state().intents.BytesAt(entry.id));
+  log::Intent closed;
+  WEIR_CHECK(Decode(shared_.bodies.view(), closed));
+  // For the change feed's times.
+  entry.write.number = mutations.empty() ? Fixed64() : closed.number;
+  log_.AppendEntry(entry, mutations);
+  locks_.OnClosed(closed, log_.appended());
+}
+
+}  // namespace weir::owner
