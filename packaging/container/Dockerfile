@@ -1,5 +1,5 @@
 # Weir's image, from the .deb. See docs/containers.md.
-#   scripts/package && docker build -f packaging/container/Dockerfile -t weir:0.5.0 dist
+#   scripts/package && docker build -f packaging/container/Dockerfile -t weir:0.6.0 dist
 FROM debian:12-slim
 
 COPY weir_*.deb /tmp/

@@ -45,7 +45,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: weir, app.kubernetes.io/component: memory}
       containers:
         - name: weir
-          image: weir:0.5.0
+          image: weir:0.6.0
           args:
             - memory
             - --config=/etc/weir/settings/cluster.conf

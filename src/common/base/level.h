@@ -9,6 +9,6 @@ namespace weir {
 
 inline constexpr uint32_t kFirstLevel = 1;
 // The highest that this program knows.
-inline constexpr uint32_t kKnownLevel = 3;
+inline constexpr uint32_t kKnownLevel = 4;
 
 }  // namespace weir

@@ -9,7 +9,7 @@
 namespace weir::store {
 
 // From this level on, a node may store packed chunks.
-inline constexpr uint32_t kPackingLevel = 3;
+inline constexpr uint32_t kPackingLevel = 4;
 
 // What a replica has on disk: files, and the caller's note on where they stand in the log.
 struct Checkpoint {

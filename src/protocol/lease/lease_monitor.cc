@@ -23,8 +23,10 @@ constexpr size_t kAlarmRelayCount = 2;
 // A Hello does not name the highest level that its node knows, but the wire version bounds it.
 uint32_t LevelMaxOf(uint16_t wire_version) {
   constexpr uint16_t kFirstWithLevel3 = 14;
-  static_assert(kKnownLevel == 3, "add the first wire version that has the new level");
-  return wire_version < kFirstWithLevel3 ? 2 : UINT32_MAX;
+  constexpr uint16_t kFirstWithLevel4 = 15;
+  static_assert(kKnownLevel == 4, "add the first wire version that has the new level");
+  if (wire_version < kFirstWithLevel3) return 2;
+  return wire_version < kFirstWithLevel4 ? 3 : UINT32_MAX;
 }
 
 Counter lapses("weir_lease_lapses_total", "Times that a compute node's beat stopped");

@@ -10,7 +10,7 @@
 
 namespace weir::log {
 
-inline constexpr uint32_t kSecondaryLevel = 3;
+inline constexpr uint32_t kSecondaryLevel = 4;
 // In place of a snapshot: the pin at which a range is read while it loads. It has no time limit.
 inline constexpr uint64_t kShownPin = 0;
 

@@ -17,7 +17,7 @@
 
 namespace weir::log {
 
-inline constexpr uint32_t kTransactionsLevel = 3;
+inline constexpr uint32_t kTransactionsLevel = 4;
 
 // Chosen by the transaction's home, which never asks for one twice.
 using IntentId = uint64_t;

@@ -12,7 +12,7 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 14;
+inline constexpr uint16_t kWireVersion = 15;
 // The oldest that this program still speaks.
 inline constexpr uint16_t kWireVersionMin = 13;
 
