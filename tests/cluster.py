@@ -82,8 +82,9 @@ def reserve_ports() -> tuple[int, socket.socket]:
 class Cluster:
     """One folder and one block of ports. Nothing runs until `up()`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, long_lease: bool = False) -> None:
         self.dir = folder
+        self._long_lease = long_lease
         self.tls = folder / "tls"  # Made by `up(tls=True)`.
         self.base_port, self._reservation = reserve_ports()
 
@@ -96,6 +97,9 @@ class Cluster:
         """`pool_size="1GiB"` stands for `--pool-size=1GiB`. A new cluster also gets TINY."""
         if not (self.dir / "cluster.json").exists():
             flags = {"base_port": self.base_port, **TINY, **flags}
+            if self._long_lease:
+                args = [LONG_LEASE["compute_args"], str(flags.get("compute_args", ""))]
+                flags["compute_args"] = " ".join(args).strip()
         words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
         return self.run("local", "up", *words, check=check)
 

@@ -8,7 +8,7 @@ import pytest
 
 import cores
 import time_limit
-from cluster import LONG_LEASE, Cluster
+from cluster import Cluster
 from sanitizers import SANITIZED, UNDER_TSAN
 
 pytest_plugins = ["reporting"]
@@ -41,15 +41,16 @@ def own_cores(request):
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "long_lease: `cluster` and `shared_cluster` get LONG_LEASE")
+    config.addinivalue_line("markers", "long_lease: the clusters of these fixtures get LONG_LEASE")
+    config.addinivalue_line("markers", "injects_faults: undoes the `long_lease` of the test's file")
     # Linux shares a core out by session, and each node has its own. So must the clients.
     if hasattr(config, "workerinput"):
         os.setsid()
 
 
 @contextlib.contextmanager
-def managed_cluster(folder):
-    cluster = Cluster(folder)
+def managed_cluster(folder, long_lease=False):
+    cluster = Cluster(folder, long_lease)
     try:
         yield cluster
     finally:
@@ -59,29 +60,31 @@ def managed_cluster(folder):
             shutil.rmtree(data_dir, ignore_errors=True)
 
 
+def has_long_lease(request):
+    marks = {mark.name for mark in request.node.iter_markers()}
+    return "long_lease" in marks and "injects_faults" not in marks
+
+
 @pytest.fixture
-def new_cluster(tmp_path):
+def new_cluster(tmp_path, request):
     """A cluster that is not started yet, for a test that passes its own flags to `up()`."""
-    with managed_cluster(tmp_path / "cluster") as cluster:
+    with managed_cluster(tmp_path / "cluster", has_long_lease(request)) as cluster:
         yield cluster
 
 
-def marked_flags(request):
-    return LONG_LEASE if request.node.get_closest_marker("long_lease") else {}
-
-
 @pytest.fixture
-def cluster(new_cluster, request):
+def cluster(new_cluster):
     """A running cluster with tiny settings."""
-    new_cluster.up(**marked_flags(request))
+    new_cluster.up()
     return new_cluster
 
 
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory, request):
     """One running cluster for all of a file's tests that harm no node and use their own keys."""
-    with managed_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
-        cluster.up(**marked_flags(request))
+    folder = tmp_path_factory.mktemp("shared") / "cluster"
+    with managed_cluster(folder, has_long_lease(request)) as cluster:
+        cluster.up()
         yield cluster
 
 

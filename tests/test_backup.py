@@ -180,6 +180,7 @@ def test_a_restore_outlasts_a_crash_and_replaces_no_value(dump, rows, empty):
     assert everything(client) == rows
 
 
+@pytest.mark.injects_faults
 def test_a_restore_and_a_dump_outlast_every_compute_node(new_cluster, dump, rows):
     cluster = new_cluster
     cluster.up(compute=1)
@@ -279,6 +280,7 @@ def chains(cluster, count):
         writer.result()
 
 
+@pytest.mark.injects_faults
 def test_a_dump_is_one_moment_through_writes_and_faults(new_cluster, empty, tmp_path):
     cluster, before, lease_s = new_cluster, filler(3), 15
     cluster.up(compute=3)

@@ -38,6 +38,7 @@ def point_count(folder):
     return len(list(folder.glob("points/after-*")))
 
 
+@pytest.mark.injects_faults
 def test_a_copy_that_is_put_back_expires_cursors_and_gets_a_new_base(new_cluster, tmp_path):
     cluster, folder, copy = new_cluster, tmp_path / "backup", tmp_path / "copy"
     cluster.up(compute=1, pool_size="256MiB")
@@ -67,6 +68,7 @@ def test_a_copy_that_is_put_back_expires_cursors_and_gets_a_new_base(new_cluster
     assert not differences(restored(cluster, folder), rows)
 
 
+@pytest.mark.injects_faults
 def test_a_dead_node_that_may_have_the_changes_does_not_stop_a_backup(new_cluster, tmp_path):
     cluster, folder = new_cluster, tmp_path / "backup"
     cluster.up(compute=1, compute_args="--feed-retention=5s")
@@ -117,6 +119,7 @@ def test_points_after_a_fast_clock_are_named_for_their_true_times(shared_cluster
     assert restored(cluster, folder, "--until", said.split()[-1]) == {b"key": b"before"}
 
 
+@pytest.mark.injects_faults
 def test_a_backup_knows_its_cluster_and_its_lag_through_outages(new_cluster, shared_cluster,
                                                                 tmp_path):
     cluster, folder = new_cluster, tmp_path / "backup"

@@ -11,6 +11,8 @@ import pytest
 from cluster import WEIR, wait_until, weir
 from patience import pipelined
 
+pytestmark = pytest.mark.long_lease
+
 SHAPES = {
     "ledger": [],
     "time-ordered": [],

@@ -127,6 +127,7 @@ def test_old_generations_are_dropped(source, target, tmp_path):
     assert not differences(restored(target, tmp_path), everything(source.redis()))
 
 
+@pytest.mark.injects_faults
 def test_a_shared_backup_has_exact_points_through_faults(new_cluster, target, tmp_path):
     cluster, folder = new_cluster, tmp_path / "backup"
     cluster.up(compute=3)

@@ -19,7 +19,8 @@ PRINTED = {"trip_ledger": BLOCKS["text"], "payments": BLOCKS[""]}
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with managed_cluster(tmp_path_factory.mktemp("examples") / "cluster") as made:
+    folder = tmp_path_factory.mktemp("examples") / "cluster"
+    with managed_cluster(folder, long_lease=True) as made:
         yield start_guarded(made)
 
 

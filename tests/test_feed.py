@@ -76,6 +76,7 @@ def test_a_change_has_the_time_of_its_write(shared_cluster):
     assert all(change[5] in span for change, span in zip(changes[1:], spans))
 
 
+@pytest.mark.long_lease
 def test_a_blocked_read_ends_with_a_change_or_its_time(new_cluster):
     cluster = new_cluster
     cluster.up(compute=1, compute_lanes=1)
@@ -140,6 +141,7 @@ def test_a_feed_from_a_snapshot_outlasts_every_node_that_wrote_it(cluster):
     assert not differences(everything(cluster.patient(1)), rows)
 
 
+@pytest.mark.long_lease
 def test_an_abandoned_feed_expires_and_frees_its_files(new_cluster):
     cluster = new_cluster
     cluster.up(compute=1, compute_args="--feed-retention=1s")

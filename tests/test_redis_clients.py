@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from cluster import LONG_LEASE, wait_until
+from cluster import wait_until
 from conftest import managed_cluster
 from greedy import MIB, command
 from patience import Patient, patiently
@@ -303,7 +303,7 @@ def test_the_largest_key_and_value_and_one_byte_more(cluster):
 
 
 def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(new_cluster):
-    new_cluster.up(**(LONG_LEASE if SANITIZED else {}))
+    new_cluster.up()
     cluster = divided(new_cluster)
     attempts = itertools.count()
 

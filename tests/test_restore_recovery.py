@@ -12,7 +12,6 @@ from test_damage import NODES
 from waiting import wait_until
 
 
-@pytest.mark.long_lease
 def test_a_restore_loads_again_what_a_recovery_has_dropped(new_cluster, tmp_path):
     def is_reopened():
         cluster.run("recover", "--accept-loss", "--no-unlisted-nodes", check=False)

@@ -77,6 +77,7 @@ def get(cluster, address, path="/metrics", token="", **options):
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+@pytest.mark.long_lease
 def test_the_redis_port(cluster, version):
     def fare(password, **options):
         request = (f"AUTH {password}\r\n" if password else "") + "GET fare\r\nQUIT\r\n"
@@ -93,6 +94,7 @@ def test_the_redis_port(cluster, version):
     assert re.fullmatch(rb"-ERR this port needs TLS.*\r\n", fare(password, ca=None))
 
 
+@pytest.mark.long_lease
 def test_stock_clients(cluster):
     line = re.search(r"Try it: +(.*)", cluster.welcome)[1]
     assert subprocess.check_output(line + " PING", shell=True, timeout=60) == b"PONG\n"
@@ -307,6 +309,7 @@ def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file
 
 
 @pytest.mark.parametrize("interface", ["client", "resp"])
+@pytest.mark.long_lease
 def test_the_benchmark(cluster, wrong_file, interface):
     words = ["bench", f"--interface={interface}", "--keys=500", "--rate=500", "--duration=500ms",
              "--warm-up=0", "--settle=0", "--json"]

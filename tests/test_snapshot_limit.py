@@ -2,9 +2,12 @@
 
 import re
 
+import pytest
+
 from waiting import wait_until
 
 
+@pytest.mark.long_lease
 def test_the_status_names_a_snapshot_to_close_when_a_range_has_too_many(cluster):
     def named():
         return re.search(r"SNAPSHOT CLOSE ([\w-]+)", str(cluster.status()["problems"]))

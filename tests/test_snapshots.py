@@ -231,6 +231,7 @@ def test_a_snapshot_outlives_merges_and_a_restart_of_every_node(cluster):
         opener.execute_command("SNAPSHOT", "CLOSE", snapshot)
 
 
+@pytest.mark.long_lease
 def test_an_abandoned_snapshot_expires_and_its_space_returns(cluster):
     def stored():
         return sum(part["bytes"] for part in cluster.status()["ranges"])
