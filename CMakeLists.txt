@@ -13,7 +13,6 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -fno-omit-frame-pointer -DNDEBUG")
 
 option(WEIR_TESTS "Build the tests and the simulator" ON)
 option(WEIR_BENCHMARKS "With the tests, build the micro-benchmarks" ON)
-option(WEIR_PRECOMPILE "Precompile the libraries' headers; see cmake/precompiled.cmake" OFF)
 set(WEIR_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
@@ -27,7 +26,6 @@ if(WEIR_SANITIZE)
 endif()
 
 include(cmake/libraries.cmake)
-include(cmake/precompiled.cmake)
 include(cmake/module.cmake)
 
 # One library for each module of src/. A module may use only the modules above it.

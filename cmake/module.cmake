@@ -29,7 +29,6 @@ function(weir_module folder)
 
   if(sources)
     add_library(weir_${name} STATIC ${sources})
-    weir_reuse_headers(weir_${name} module_headers)
     set(scope PUBLIC)
   else()
     add_library(weir_${name} INTERFACE)
@@ -41,7 +40,6 @@ function(weir_module folder)
 
   if(WEIR_TESTS AND tests)
     weir_program(${name}_test "${tests}" weir_${name} GTest::gmock_main)
-    weir_reuse_headers(${name}_test test_headers)
     # One entry for each test, so that ctest runs a module's tests side by side.
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES
                          DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)

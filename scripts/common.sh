@@ -32,7 +32,7 @@ install_packages() {
 }
 
 install_build_packages() {
-  install_packages g++ cmake ninja-build pkgconf etcd-server libabsl-dev libaio-dev \
+  install_packages g++ ccache cmake ninja-build pkgconf etcd-server libabsl-dev libaio-dev \
     libcli11-dev libcpp-httplib-dev libfmt-dev libisal-dev libmimalloc-dev libspdlog-dev \
     libssl-dev libsystemd-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev "$@"
 }
@@ -75,7 +75,8 @@ install_sanitizer_packages() {
 
 install_lint_packages() {
   # Without the sanitizers' headers, clang-tidy reports hundreds of faults that are none.
-  install_packages clang-format-19 clang-tidy-22 libclang-rt-22-dev flake8 mypy shellcheck
+  install_packages clang-format-19 clang-tidy-22 clang-tools-22 libclang-rt-22-dev flake8 mypy \
+    shellcheck
 }
 
 # One compiler for each core, as far as each can have 1.5 GiB. JOBS overrides it.
@@ -97,12 +98,14 @@ job_count() {
 configure() {
   local generator=(-G Ninja)
   [[ ! -e $1/CMakeCache.txt ]] || generator=()
-  cmake -S . -B "$1" "${generator[@]}" --log-level=WARNING "${@:2}"
+  cmake -S . -B "$1" "${generator[@]}" --log-level=WARNING \
+    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache "${@:2}"
 }
 
-# compile FOLDER [TARGET...]
+# compile FOLDER [TARGET...]: all checkouts share the user's compiler cache.
 compile() {
-  cmake --build "$1" --parallel "$(job_count)" --target "${2:-all}" "${@:3}"
+  CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 \
+    cmake --build "$1" --parallel "$(job_count)" --target "${2:-all}" "${@:3}"
 }
 
 # build_with_tests [address|thread]: everything, in build, build-address or build-thread.
@@ -112,7 +115,7 @@ build_with_tests() {
   if [[ $sanitizers ]]; then
     install_sanitizer_packages
     CXX=clang++-19 LDFLAGS=-fuse-ld=lld configure "$folder" -DWEIR_TESTS=ON -DWEIR_BENCHMARKS=OFF \
-      -DWEIR_PRECOMPILE=ON -DWEIR_SANITIZE="${sanitizers/address/address,undefined}"
+      -DWEIR_SANITIZE="${sanitizers/address/address,undefined}"
   else
     configure "$folder" -DWEIR_TESTS=ON
   fi && compile "$folder"
