@@ -15,11 +15,11 @@ Denial DenyCall(const io::User& user) {
   return "user " + user.name + " has no permission for that call";
 }
 
-Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
+Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call, UnixMs now) {
   const wire::Write& write = call.request;
   thread_local std::vector<Operation> first;
   if (wire::DecodeOperations(write.operations, first, /*count_max=*/1)) {
-    Denial denial = wire::DenyTransaction(user, first);
+    Denial denial = wire::DenyTransaction(user, first, now);
     if (!denial && !write.withdrawn && !first.empty() &&
         first[0].kind == Operation::Kind::kEraseRange) {
       wire::LogRangeDelete(user.name, "the native port", first[0].key, first[0].value);
@@ -29,7 +29,7 @@ Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
   const auto is_allowed = [&](const Operation& step) { return !wire::DenySteps(user, {&step, 1}); };
   if (!user.guarded && wire::AllOperations(write.operations, is_allowed)) return std::nullopt;
   std::vector<Operation> all;
-  return wire::DecodeOperations(write.operations, all) ? wire::DenyTransaction(user, all)
+  return wire::DecodeOperations(write.operations, all) ? wire::DenyTransaction(user, all, now)
                                                        : DenyCall(user);
 }
 
@@ -71,15 +71,16 @@ Denial Deny(const io::User& user, const Request& read) {
 }
 
 template <class Request>
-Denial DenyAs(const io::User& user, std::string_view fields) {
+Denial DenyAs(const io::User& user, std::string_view fields, auto... more) {
   Request request;
-  return Reader(fields).Message(request) ? Deny(user, request) : DenyCall(user);
+  return Reader(fields).Message(request) ? Deny(user, request, more...) : DenyCall(user);
 }
 
-Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
+Denial Deny(const io::User& user, OwnerCall type, std::string_view fields, const io::Loop& loop) {
   switch (type) {
     case OwnerCall::kWrite:
-      return DenyAs<WithShortLists<wire::Write>>(user, fields);
+      return DenyAs<WithShortLists<wire::Write>>(user, fields,
+                                                 UnixMs(Duration(loop.WallTime()) / 1ms));
     case OwnerCall::kGet:
       return DenyAs<wire::Get>(user, fields);
     case OwnerCall::kScan:
@@ -137,7 +138,7 @@ bool ForbiddenWithdrawals::TakeOne() {
 
 rpc::Guard GuardFor(io::Login login, ForbiddenWithdrawals& of_lane) {
   return [login = std::move(login), &of_lane](uint8_t type, std::string_view fields) mutable {
-    Denial denial = Deny(login.user(), OwnerCall{type}, fields);
+    Denial denial = Deny(login.user(), OwnerCall{type}, fields, of_lane.loop());
     if (denial && IsWithdrawal(OwnerCall{type}, fields) && of_lane.TakeOne()) denial.reset();
     return denial;
   };

@@ -14,6 +14,7 @@ class ForbiddenWithdrawals {
   explicit ForbiddenWithdrawals(const io::Loop& loop) : loop_(loop) {}
 
   bool TakeOne();
+  const io::Loop& loop() const { return loop_; }
 
  private:
   const io::Loop& loop_;

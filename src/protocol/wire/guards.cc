@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "protocol/wire/operations.h"
@@ -41,23 +42,40 @@ bool WritesOnlyAGuardsKey(Steps writes, const Guards& guards) {
          std::ranges::all_of(writes, [&](auto& step) { return !Writes(step) || step.key == key; });
 }
 
-bool SpendsAGuard(Steps writes, const Guards& guards) {
-  // Null if several steps change the key's value, or if the one that does may be left out.
-  std::unordered_map<std::string_view, const Operation*> changes;
-  for (const Operation& step : writes) {
-    if (!Writes(step) || step.kind == Kind::kExpire) continue;
-    const auto [change, is_first] = changes.emplace(step.key, &step);
-    if (!is_first || step.condition != Condition::kAlways) change->second = nullptr;
+bool ExpiresAtOnce(const Operation& step, UnixMs now) {
+  return SetsDeadline(step) &&
+         std::cmp_less_equal(step.expiry_ms, step.expiry == Operation::Expiry::kAt ? now : 0);
+}
+
+// What the writes do to one key.
+struct Changes {
+  size_t count = 0;                 // Of the steps that change its value.
+  const Operation* last = nullptr;  // Of those.
+  bool expires_at_once = false;
+
+  bool Spend(const Operation& guard) const {
+    if (count != 1 || last->condition != Condition::kAlways) return false;
+    return LeavesState(*last, guard) && !(expires_at_once && guard.condition == Condition::kAbsent);
   }
-  return std::ranges::any_of(guards, [&](const Operation* guard) {
-    const Operation* change = changes[guard->key];
-    return change != nullptr && LeavesState(*change, *guard);
-  });
+};
+
+bool SpendsAGuard(Steps writes, const Guards& guards, UnixMs now) {
+  std::unordered_map<std::string_view, Changes> by_key;
+  for (const Operation& step : writes) {
+    if (!Writes(step)) continue;
+    Changes& changes = by_key[step.key];
+    changes.expires_at_once |= ExpiresAtOnce(step, now);
+    if (step.kind == Kind::kExpire) continue;
+    ++changes.count;
+    changes.last = &step;
+  }
+  return std::ranges::any_of(
+      guards, [&](const Operation* guard) { return by_key[guard->key].Spend(*guard); });
 }
 
 }  // namespace
 
-std::string_view WhyUnguarded(Steps steps) {
+std::string_view WhyUnguarded(Steps steps, UnixMs now) {
   const auto has = [&](Kind kind) { return std::ranges::count(steps, kind, &Operation::kind) > 0; };
   if (has(Kind::kWatch)) return "a watch can end unnoticed, so use IFEQ in its place";
   const size_t first = std::ranges::find_if(steps, Writes) - steps.begin();
@@ -81,9 +99,9 @@ std::string_view WhyUnguarded(Steps steps) {
   }
   if (guards.empty()) return "each write needs the condition NX or IFEQ, on itself or on its EXEC";
   const Steps writes = steps.subspan(first, end - first);
-  if (WritesOnlyAGuardsKey(writes, guards) || SpendsAGuard(writes, guards)) return {};
-  return "a transaction must change a key of its NX or IFEQ, with one plain command, so that it "
-         "cannot pass twice";
+  if (WritesOnlyAGuardsKey(writes, guards) || SpendsAGuard(writes, guards, now)) return {};
+  return "a transaction must change a key of its NX or IFEQ, with one plain command and no "
+         "deadline that has passed, so that it cannot pass twice";
 }
 
 }  // namespace weir::wire

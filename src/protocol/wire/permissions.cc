@@ -75,9 +75,9 @@ Denial DenySteps(const io::User& user, std::span<const Operation> steps) {
   return std::nullopt;
 }
 
-Denial DenyTransaction(const io::User& user, std::span<const Operation> steps) {
+Denial DenyTransaction(const io::User& user, std::span<const Operation> steps, UnixMs now) {
   if (Denial denial = DenySteps(user, steps)) return denial;
-  const std::string_view why = user.guarded ? WhyUnguarded(steps) : "";
+  const std::string_view why = user.guarded ? WhyUnguarded(steps, now) : "";
   return why.empty() ? Denial() : Unguarded(user, why);
 }
 

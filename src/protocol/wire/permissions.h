@@ -16,8 +16,8 @@ Denial DenyRead(const io::User& user, const Bounds& interval);
 Denial DenyWrite(const io::User& user, const Bounds& interval);
 // For some steps of a transaction.
 Denial DenySteps(const io::User& user, std::span<const Operation> steps);
-// For all of them.
-Denial DenyTransaction(const io::User& user, std::span<const Operation> steps);
+// For all of them. `now` only tells whether a guarded user's receipt has expired already.
+Denial DenyTransaction(const io::User& user, std::span<const Operation> steps, UnixMs now);
 
 // For one that has been permitted.
 void LogRangeDelete(std::string_view user, std::string_view origin, std::string_view start,

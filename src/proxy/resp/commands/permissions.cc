@@ -1,5 +1,7 @@
 #include "proxy/resp/commands/permissions.h"
 
+#include <chrono>
+
 #include "protocol/wire/permissions.h"
 
 namespace weir::resp {
@@ -10,7 +12,10 @@ std::optional<std::string> ErrorOf(const wire::Denial& denial) {
 }
 
 wire::Denial Deny(const io::User& user, const Plan& plan) {
-  if (!plan.scan) return wire::DenyTransaction(user, plan.steps);
+  if (!plan.scan) {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    return wire::DenyTransaction(user, plan.steps, now / 1ms);
+  }
   return plan.writes() ? wire::DenyWrite(user, plan.scan->bounds)
                        : wire::DenyRead(user, plan.scan->bounds);
 }
