@@ -1,18 +1,19 @@
-"""A relay that ends one connection just before the reply to a command that was applied."""
+"""Relays that end one connection, amid a command or just before its reply."""
 
 import contextlib
 import select
 import socket
 import socketserver
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 from threading import Event, Thread
 from urllib.parse import urlsplit
 
 
 @contextlib.contextmanager
-def losing_one_reply(url: str, after: bytes) -> Iterator[str]:
-    """Gives a URL in place of that one. It loses the first reply with a number in it, on a
-    connection that has sent those bytes."""
+def _relay(url: str, ends: Callable[[bytes, bytes], bool]) -> Iterator[str]:
+    """Gives a URL in place of that one. `ends` is asked before anything is passed on, with all
+    that the connection has sent, and the reply if that is what comes."""
     target, lost = urlsplit(url), Event()
 
     class Relay(socketserver.BaseRequestHandler):
@@ -26,7 +27,7 @@ def losing_one_reply(url: str, after: bytes) -> Iterator[str]:
                         return
                     if source is near:
                         sent += data
-                    elif after in sent.upper() and b"\n:" in b"\n" + data and not lost.is_set():
+                    if not lost.is_set() and ends(sent, b"" if source is near else data):
                         return lost.set()
                     (far if source is near else near).sendall(data)
 
@@ -38,3 +39,13 @@ def losing_one_reply(url: str, after: bytes) -> Iterator[str]:
         finally:
             server.shutdown()
     assert lost.is_set()
+
+
+def losing_one_reply(url: str, after: bytes) -> AbstractContextManager[str]:
+    """Loses the first reply with a number in it, on a connection that has sent those bytes."""
+    return _relay(url, lambda sent, reply: after in sent.upper() and b"\n:" in b"\n" + reply)
+
+
+def cutting_one_connection(url: str, at: bytes) -> AbstractContextManager[str]:
+    """Loses the first packet with those bytes."""
+    return _relay(url, lambda sent, _: at in sent)

@@ -14,19 +14,19 @@ PAGE = Path(__file__).parents[1] / "docs/feed.md"
 KEYS = ("ledger/", "ledger0")
 
 
-def step(source, copy):
+def step(source, copy, keys=KEYS):
     names = {}
-    exec(RECIPE, names)
+    exec(RECIPE.replace('"ledger/", "ledger0"', f"*{keys!r}"), names)
     names["step"](source, copy)
 
 
-def empty_copy(client):
+def empty_copy(client, keys=KEYS):
     copy = sqlite3.connect(":memory:")
     with copy:
         copy.execute("CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, deadline INTEGER)")
         copy.execute("CREATE TABLE place (cursor BLOB)")
         copy.execute("INSERT INTO place VALUES (?)",
-                     (client.execute_command("FEED", "OPEN", *KEYS),))
+                     (client.execute_command("FEED", "OPEN", *keys),))
     return copy
 
 
@@ -87,6 +87,28 @@ def test_the_recipe_applies_every_kind_of_change(shared_cluster):
     wait_until(lambda: client.get("ledger/brief") is None)
     step(client, copy)
     assert rows_of(copy) == {b"ledger/b": b"b"}
+
+
+def test_the_recipe_skips_nothing_for_a_client_that_returns_text(shared_cluster):
+    client, keys = shared_cluster.patient(), ("text/", "text0")
+    copy = empty_copy(client, keys)
+    client.set("text/a", "a")
+    with pytest.raises(ValueError, match="kind"):
+        step(shared_cluster.patient(decode_responses=True), copy, keys)
+    step(client, copy, keys)
+    assert rows_of(copy) == {b"text/a": b"a"}
+
+
+def test_the_recipe_takes_an_empty_end_for_unbounded(shared_cluster):
+    client, keys = shared_cluster.patient(), ("z", "")
+    copy = empty_copy(client, keys)
+    client.set("z3", "deleted")
+    client.execute_command("DELRANGE", "z3", "")
+    client.set("z1", "kept")
+    client.set("z2", "brief", px=200)
+    wait_until(lambda: client.get("z2") is None)
+    step(client, copy, keys)
+    assert rows_of(copy) == {b"z1": b"kept"}
 
 
 def test_a_copy_that_is_behind_when_its_source_dies_has_whole_transfers(cluster):

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/keys.h"
+#include "common/io/disk/flag_file.h"
 #include "proxy/resp/commands/handlers.h"
 #include "proxy/resp/commands/permissions.h"
 
@@ -185,6 +186,8 @@ void DoomWatches(Session& session) {
 std::span<const Command> AllCommands() { return kCommands; }
 
 const Command* FindCommand(std::string_view name) {
+  // A file of commands may begin with one. Were its MULTI unknown, the rest would run unguarded.
+  if (name.starts_with('\xef')) io::RemoveByteOrderMark(name).IgnoreError();
   for (const Command& command : kCommands) {
     if (Is(name, command.name)) return &command;
   }

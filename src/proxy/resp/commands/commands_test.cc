@@ -133,6 +133,12 @@ TEST_F(Commands, RefusesBadRequestsAndChangesNothing) {
   EXPECT_TRUE(store.data.empty());
 }
 
+TEST_F(Commands, AByteOrderMarkDoesNotHideAMulti) {
+  EXPECT_EQ(Run("\xef\xbb\xbfMULTI"), "+OK\r\n");
+  EXPECT_EQ(Run("SET k v"), "+QUEUED\r\n");
+  EXPECT_TRUE(store.data.empty());
+}
+
 TEST_F(Commands, EnforcesSizesAndGoesOn) {
   const std::string key(kKeySizeMax, 'k');
   const std::string value(kValueSizeMax, 'v');
