@@ -55,7 +55,8 @@ struct Changes {
 
   bool Spend(const Operation& guard) const {
     if (count != 1 || last->condition != Condition::kAlways) return false;
-    return LeavesState(*last, guard) && !(expires_at_once && guard.condition == Condition::kAbsent);
+    if (expires_at_once && guard.condition == Condition::kAbsent) return false;
+    return LeavesState(*last, guard);
   }
 };
 
