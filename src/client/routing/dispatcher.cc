@@ -287,7 +287,7 @@ void Dispatcher::Review(PendingCall& pending_call) {
   }
   const Duration age = clock_ - pending_call.started_;
   Path& path = locator_.PathOf(pending_call.key_);
-  if (age >= pending_call.patience_.waiting) {
+  if (pending_call.is_spent_ || age >= pending_call.patience_.waiting) {
     if (path.open())
       return GiveUp(pending_call, Code::kRetry, reason_or("the key's owner kept putting it off"));
     return GiveUp(pending_call, Code::kRetry,

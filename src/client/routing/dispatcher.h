@@ -139,7 +139,7 @@ class Dispatcher {
   void NoteReply(const Frame& frame, rpc::Code code);
   void EndAnswered(PendingCall& pending_call, rpc::Code code);
   void NoteArrival(Frame& frame, uint32_t count);
-  static Duration ExcuseWait(Frame& frame, uint32_t from, uint32_t to);
+  Duration ExcuseWait(Frame& frame, uint32_t from, uint32_t to) const;
   void EndAttempt(PendingCall& pending_call);
   void Abandon(PendingCall& pending_call);
   void TakeBackUnsent(InFlight& lane);

@@ -1,3 +1,5 @@
+#include "client/routing/dispatcher.h"
+
 #include "client/test_cluster.h"
 #include "common/base/counter.h"
 
@@ -90,6 +92,41 @@ TEST_F(DispatcherTest, WritesThatAnOwnerHoldsAndFailsEndWithTheirPatience) {
       EXPECT_NEAR(answer->wait / 1ms, 5000, 200);
     }
   }
+}
+
+// It has patience for many attempts.
+class OneShot final : public PendingCall {
+ public:
+  explicit OneShot(Dispatcher& dispatcher) : PendingCall({1h, 1h}), dispatcher_(dispatcher) {
+    key_ = "k";
+  }
+
+  size_t attempt_count = 0;
+  bool is_given_up = false;
+
+ private:
+  rpc::Caller::CallId Send(rpc::Caller& caller, rpc::Sheddable /*sheddable*/) override {
+    ++attempt_count;
+    const auto done = [this](const auto& result) {
+      dispatcher_.Answered(*this, result.code);
+      dispatcher_.Retry(*this, result.code, "");
+    };
+    return caller.Call(wire::Get{.key = key_}, done, this);
+  }
+  void OnUncertain() override { is_spent_ = true; }
+  void OnGivenUp(Code /*code*/, std::string_view /*why*/) override { is_given_up = true; }
+
+  Dispatcher& dispatcher_;
+};
+
+TEST_F(DispatcherTest, ASpentCallIsNotSentAgainHoweverYoungItIs) {
+  script = [](const Call& call) { call.type == kGet ? call.Fail(Code::kUncertain) : call.Serve(); };
+  Dispatcher dispatcher(loop, {"a"});
+  OneShot call(dispatcher);
+  dispatcher.Start(call);
+  loop.RunFor(1s);
+  EXPECT_EQ(call.attempt_count, 1);
+  EXPECT_TRUE(call.is_given_up);
 }
 
 TEST_F(DispatcherTest, ALaneThatIsBehindLeavesRoomForTheCallsToOthers) {

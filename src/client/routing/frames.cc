@@ -250,12 +250,13 @@ void Dispatcher::NoteArrival(Frame& frame, uint32_t count) {
 }
 
 // For those of the frame's calls, which were on their way until now. Returns how long it was.
-Duration Dispatcher::ExcuseWait(Frame& frame, uint32_t from, uint32_t to) {
+Duration Dispatcher::ExcuseWait(Frame& frame, uint32_t from, uint32_t to) const {
   const Duration wait = frame.lane->queue_moved_at - frame.queued_since;
   if (wait < kExcusedWaitMin) return 0ns;
   for (PendingCall* pending_call : std::span(frame.calls).subspan(from, to - from)) {
+    // A call may be younger than its frame.
     if (pending_call != nullptr && pending_call->failure_count_ < kExcusedAttemptsMax)
-      pending_call->started_ += wait;
+      pending_call->started_ = std::min(pending_call->started_ + wait, clock_);
   }
   return wait;
 }

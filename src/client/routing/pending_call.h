@@ -102,6 +102,9 @@ class PendingCall {
   bool may_shed_ = false;  // Whether an attempt may be sheddable.
   // Its attempt outlasts its patience while the link carries large replies, or earlier calls'.
   bool waits_for_bulk_ = false;
+  // It is given up rather than sent again. A patience is only for how long to try, never for
+  // safety.
+  bool is_spent_ = false;
 
  private:
   friend class Dispatcher;

@@ -9,6 +9,7 @@
 #include "common/base/lists.h"
 #include "compute/owner/takeover/cleanup.h"
 #include "compute/owner/takeover/successor_range.h"
+#include "compute/owner/transactions/locks.h"
 #include "protocol/quorum/latest_copy.h"
 #include "protocol/wire/witness_calls.h"
 
@@ -538,6 +539,8 @@ void Takeover::Adopt(const quorum::Verdict& verdict) {
   if (!Decode(fenced_.at(verdict.best).retries, retries)) {
     return RetrySoon(verdict.best + " holds it in an unknown format");
   }
+  if (!Locks::CanHoldAll(lane_.loop, logs_.at(verdict.best).intents))
+    return RetrySoon("its log has transactions whose locks conflict");
   logs_.at(verdict.best).retries = log::RetryTable(retries);
   retry_.Cancel();
   Adoption adoption{.epoch = epoch_,

@@ -188,21 +188,33 @@ void Locks::Remove(Waiter& waiter) {
   ReviewSoon();
 }
 
-void Locks::OnOpened(const log::Intent& intent) {
-  for (const log::Lock& lock : intent.locks) {
-    Key& key = FindOrAdd(lock.key).second;
-    WEIR_CHECK(!key.IsHeldAgainst(lock.mode));
-    if (lock.mode == Mode::kRead) {
-      ++key.reader_count;
-    } else if (lock.mode == Mode::kWrite) {
-      key.is_written = true;
-    } else {
-      key.adders.emplace(intent.client, intent.number);
-      (lock.amount < 0 ? key.debits : key.credits) += lock.amount;
-      key.floor = std::max(key.floor, lock.floor);
-      key.ceiling = std::min(key.ceiling, lock.ceiling);
-    }
+bool Locks::Take(const log::Lock& lock, const log::Intent& intent) {
+  Key& key = FindOrAdd(lock.key).second;
+  if (key.IsHeldAgainst(lock.mode)) return false;
+  if (lock.mode == Mode::kRead) {
+    ++key.reader_count;
+  } else if (lock.mode == Mode::kWrite) {
+    key.is_written = true;
+  } else {
+    key.adders.emplace(intent.client, intent.number);
+    (lock.amount < 0 ? key.debits : key.credits) += lock.amount;
+    key.floor = std::max(key.floor, lock.floor);
+    key.ceiling = std::min(key.ceiling, lock.ceiling);
   }
+  return true;
+}
+
+bool Locks::CanHoldAll(io::Loop& loop, const log::ByIntent<log::Intent>& intents) {
+  Locks locks(loop, [] {});
+  return std::ranges::all_of(intents.ids(), [&](log::IntentId id) {
+    const log::Intent intent = intents.At(id);
+    return std::ranges::all_of(intent.locks,
+                               [&](const log::Lock& lock) { return locks.Take(lock, intent); });
+  });
+}
+
+void Locks::OnOpened(const log::Intent& intent) {
+  for (const log::Lock& lock : intent.locks) WEIR_CHECK(Take(lock, intent));
 }
 
 void Locks::OnClosed(const log::Intent& intent, Position mark) {

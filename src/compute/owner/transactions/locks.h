@@ -40,6 +40,9 @@ class Locks {
   Locks& operator=(const Locks&) = delete;
   ~Locks();
 
+  // Whether all can be open at once. If not, no owner can have logged them.
+  static bool CanHoldAll(io::Loop& loop, const log::ByIntent<log::Intent>& intents);
+
   // If so, it has nothing to say to any request but a Prepare.
   bool empty() const { return keys_.empty(); }
   bool Knows(std::string_view key) const { return Find(key) != nullptr; }
@@ -101,6 +104,8 @@ class Locks {
   using Named = Keys::value_type;
   using Place = std::pair<Rank, uint64_t>;
 
+  // False if a lock that is held forbids it.
+  [[nodiscard]] bool Take(const log::Lock& lock, const log::Intent& intent);
   bool HidesKnown(std::string_view key) const;
   const Key* Find(std::string_view key) const;
   Named& FindOrAdd(std::string_view key);

@@ -29,19 +29,16 @@ class Messenger::Call final : public client::PendingCall {
   bool prepares() const { return kind_ == wire::IntentCall::Kind::kPrepare; }
 
   bool Prepare(client::Link& /*link*/, Needs& needs) override {
-    WEIR_CHECK(!may_have_prepared_);
     needs = {.kind = client::Frame::Kind::kIntents, .size = item_.call.size()};
     return true;
   }
   rpc::Caller::CallId SendBatch(client::Frame& frame) override;
   rpc::Caller::CallId Send(rpc::Caller& caller, rpc::Sheddable sheddable) override;
   void OnAnswer(client::Link& link, Code code, std::string_view body) override;
-  void OnUncertain() override {
-    may_have_prepared_ = prepares();
-    if (may_have_prepared_) patience_.waiting = 0ns;
-  }
+  // A second Prepare could open an intent again after its close, and have it delivered twice.
+  void OnUncertain() override { is_spent_ = prepares(); }
   void OnGivenUp(Code /*code*/, std::string_view why) override {
-    End(may_have_prepared_ ? Code::kLost : Code::kBusy, why);
+    End(is_spent_ ? Code::kLost : Code::kBusy, why);
   }
   void End(Code code, std::string_view body);
 
@@ -49,7 +46,6 @@ class Messenger::Call final : public client::PendingCall {
   Listener& listener_;
   std::weak_ptr<const void> is_heard_;
   uint32_t place_ = 0;
-  bool may_have_prepared_ = false;
   wire::IntentCall::Kind kind_{};
   Fixed64 intent_;
   wire::IntentBatch::Item item_;

@@ -44,6 +44,7 @@ class Intents : public Scenario {
       scene_.compute(index).directory()->SetRoster({{"compute-0"}, {"compute-1"}});
       scene_.compute(index).set_watch([this](uint32_t /*lane*/, const owner::Replicator& log) {
         states_[log.range().id] = {log.state().intents.size(), log.state().deliveries.size()};
+        if (log.range().id == scene_.first.range.id) first_log_ = &log;
         if (!on_decided_ || log.state().deliveries.empty()) return;
         scene_.After(0s, std::exchange(on_decided_, nullptr));
       });
@@ -108,6 +109,7 @@ class Intents : public Scenario {
   }
 
   std::map<RangeId, std::pair<size_t, size_t>> states_;  // Its intents and its deliveries.
+  const owner::Replicator* first_log_ = nullptr;
   std::function<void()> on_decided_;
   std::deque<Call> calls_;
   std::deque<std::pair<std::string, std::optional<rpc::Code>>> sent_;
@@ -289,6 +291,24 @@ TEST_F(Intents, OneThatNobodyOwnsIsClosedUnasked) {
   scene_.Pass(2100ms);
   EXPECT_EQ(CountLeft(), 0);
   EXPECT_EQ(scene_.Get("b"), "no value");
+}
+
+TEST_F(Intents, TwoThatConflictInALogCloseItsRangeAndEndNoNode) {
+  scene_.After(0s, [this] {
+    for (const uint64_t id : {7, 8}) {
+      const std::string intent =
+          Encoded(log::Intent{.id = id, .home = "x", .locks = {{"b", log::Lock::Mode::kWrite}}});
+      const_cast<owner::Replicator*>(first_log_)
+          ->AppendEntry({.kind = log::Entry::Kind::kOpen, .id = id, .bodies = intent}, {});
+    }
+  });
+  scene_.Put("c", "1");
+  ASSERT_EQ(CountLeft(), 2);
+  scene_.compute(0).Kill();
+  scene_.StartCompute(0);
+  scene_.Pass(1s);
+  EXPECT_FALSE(scene_.Take(scene_.first));
+  EXPECT_EQ(scene_.Get("x"), "10");
 }
 
 TEST_F(Intents, AHomeThatMayBeDeposedAbortsNoIntentThatItDoesNotKnow) {
