@@ -364,8 +364,7 @@ void Controller::RecordFeedRepair(const ClusterState& state) {
 // For a recovery that finds no range served.
 void Controller::RecordPhase(const ClusterState& state, const Survey& survey) {
   const log::Phase phase = LatestPhase(state, survey);
-  const bool is_news =
-      phase.read_only() != state.phase.read_only() || phase.primary != state.phase.primary;
+  const bool is_news = phase.term != state.phase.term || phase.mended != state.phase.mended;
   if (state.record && is_news) Record({kPhaseKey, ToValue(phase)});
 }
 

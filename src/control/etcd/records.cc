@@ -127,7 +127,12 @@ Spread ParseSpread(const std::string& prefix, const json& value) {
 
 log::Phase ParsePhase(const json& value) {
   using enum log::Phase::Kind;
-  return {value.at("number"), value.at("read_only") ? kShown : kWritable, value.at("primary")};
+  return {.number = value.at("number"),
+          .kind = value.at("read_only") ? kShown : kWritable,
+          .primary = value.at("primary"),
+          .folder = value.at("folder"),
+          .term = value.at("term"),
+          .mended = value.at("mended")};
 }
 
 std::string ParseNode(const json& value) { return value.at("node"); }
@@ -202,8 +207,12 @@ std::string ToValue(const Spread& spread) {
 }
 
 std::string ToValue(const log::Phase& phase) {
-  return Versioned(
-      {{"number", phase.number}, {"read_only", phase.read_only()}, {"primary", phase.primary}});
+  return Versioned({{"number", phase.number},
+                    {"read_only", phase.read_only()},
+                    {"primary", phase.primary},
+                    {"folder", phase.folder},
+                    {"term", phase.term},
+                    {"mended", phase.mended}});
 }
 
 std::string ToValue(const ClusterRecord& record) {

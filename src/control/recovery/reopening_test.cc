@@ -44,7 +44,7 @@ TEST_F(ReopeningTest, ARangeIsFoundedInTheLatestPhaseThatEtcdOrAnOwnerKnows) {
   ASSERT_TRUE(state.Apply(kPhaseKey, ToValue(hint), 0).ok());
   EXPECT_EQ(FirstTake().phase.value, hint);
   state.routes[1].range.bounds.end = "m";
-  const log::Phase promoted{9, log::Phase::Kind::kWritable, "primary", 100};
+  const log::Phase promoted{9, log::Phase::Kind::kWritable, "primary", {"primary", 7, 4, 100}};
   survey.lanes.emplace_back().reply.emplace().ranges.push_back(
       {.route = {{2, {"m", ""}, {"m3", "m4", "m5"}}, 5}, .phase = {promoted}});
   EXPECT_EQ(FirstTake().phase.value, promoted);

@@ -13,7 +13,7 @@ constexpr Duration kLagMax = 15s;
 }  // namespace
 
 std::optional<Duration> SecondaryLag(const ClusterStatus& status) {
-  if (!status.secondary || status.secondary->point == 0) return std::nullopt;
+  if (!status.secondary || status.secondary->point.empty()) return std::nullopt;
   return 1ms * static_cast<int64_t>(status.secondary->AgeAt(status.time.time_since_epoch() / 1ms));
 }
 

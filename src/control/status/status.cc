@@ -204,7 +204,7 @@ class Doctor {
       ExplainTime(view);
       const log::Phase& phase = view.served->phase.value;
       std::optional<log::Phase>& earliest = status_.secondary;
-      if (phase.read_only() && (!earliest || phase.number < earliest->number)) earliest = phase;
+      if (phase.read_only() && (!earliest || phase.rank() < earliest->rank())) earliest = phase;
     }
     if (view.served != nullptr && view.served->blocking_snapshot != 0) {
       risks_[{"too many snapshots are open, so no other opens and no dump begins",

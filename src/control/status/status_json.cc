@@ -87,7 +87,7 @@ std::string FormatJson(const ClusterStatus& status) {
   if (const std::optional<log::Phase>& phase = status.secondary; phase && phase->follows()) {
     const std::optional<Duration> lag = SecondaryLag(status);
     value["secondary"] = {{"primary_id", phase->primary},
-                          {"point", lag ? json(phase->point / 1e3) : json()},
+                          {"point", lag ? json(phase->point.time / 1e3) : json()},
                           {"lag_s", lag ? json(*lag / 1.0s) : json()}};
   }
   if (!status.upgrade_step.empty()) value["upgrade_step"] = status.upgrade_step;

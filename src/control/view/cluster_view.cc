@@ -468,7 +468,7 @@ log::Phase LatestPhase(const ClusterState& state, const Survey& survey) {
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
     for (const wire::OwnedRange& range : lane.reply->ranges) {
-      if (range.phase.value.number > latest->number) latest = &range.phase.value;
+      if (range.phase.value.rank() > latest->rank()) latest = &range.phase.value;
     }
   }
   return *latest;

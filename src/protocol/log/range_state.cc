@@ -169,7 +169,7 @@ RangeState RangeState::Found(const Descriptor& range) {
 }
 
 void RangeState::RecoverIn(const Phase& phase) {
-  if (phase.number <= secondary.phase.number) return;
+  if (phase.rank() <= secondary.phase.rank()) return;
   RaiseLevel(*this, kSecondaryLevel);
   secondary = Secondary{phase}.RecoveredIn(range.joined);
 }

@@ -206,9 +206,13 @@ TEST_F(RangeStateTest, AWitnessKeepsItsPositionUntilItIsRetiredAndGoesToAChild) 
 TEST_F(RangeStateTest, APhaseNeedsItsLevelAndGoesToAChildWithoutWhatIsLoaded) {
   using namespace std::string_view_literals;
   Secondary secondary;
-  constexpr std::string_view kSample = "\7\2\1p\x64\x6e\1\0\0\1\1a\1c"sv;
+  constexpr std::string_view kSample =
+      "\7\2\1p\1p\7\4\x64\1p\7\5\x6e\1\0\7\2\3\1q\x08\6\x50\0\1\1a\1c"sv;
   ASSERT_TRUE(Decode(kSample, secondary));
-  EXPECT_EQ(secondary, (Secondary{{7, Phase::Kind::kLoading, "p", 100, 110, 1}, 0, {{"a", "c"}}}));
+  const Phase phase{
+      7, Phase::Kind::kLoading, "p", {"p", 7, 4, 100}, {"p", 7, 5, 110}, 1, false, 7, 2,
+      3, {"q", 8, 6, 80}};
+  EXPECT_EQ(secondary, (Secondary{phase, 0, {{"a", "c"}}}));
   EXPECT_FALSE(Append(Kind{24}, secondary));
   ASSERT_TRUE(Append(Kind::kLevel, Level{kSecondaryLevel}));
   ASSERT_TRUE(Append(Kind{24}, secondary));
@@ -293,10 +297,10 @@ TEST(RecoveredRange, BeginsSpoiledInTheLaterOfItsCopysPhaseAndTheClusters) {
   RangeState state = RangeState::Found({1, {}, {"m0", "m1", "m2"}, /*joined=*/40});
   state.RecoverIn({});
   EXPECT_EQ(state.level, kFirstLevel);
-  const Phase following{5, Phase::Kind::kShown, "p", 100};
+  const Phase following{5, Phase::Kind::kShown, "p", {"p", 7, 4, 100}};
   state.RecoverIn(following);
   EXPECT_EQ(RangeState::Parse(state.Serialize()).value().secondary, (Secondary{following, 40}));
-  state.RecoverIn({6, Phase::Kind::kWritable, "p", 100});
+  state.RecoverIn({6, Phase::Kind::kWritable, "p", {"p", 7, 4, 100}});
   state.RecoverIn(following);
   EXPECT_FALSE(state.secondary.read_only());
 }

@@ -4,21 +4,31 @@
 
 namespace weir::log {
 
+Phase Phase::Then(Phase next) const {
+  next.number = number + 1;
+  const bool keeps_role =
+      next.read_only() == read_only() && next.primary == primary && next.folder == folder;
+  next.term = keeps_role ? term : term + 1;
+  next.mended = next.anew == 0 ? mended : std::max(mended + 1, next.anew);
+  next.promoted = next.read_only() || next.point.empty() ? promoted : next.point;
+  return next;
+}
+
 bool Secondary::HasLoaded(const Bounds& keys) const {
   return std::ranges::any_of(loaded,
                              [&](const Bounds& one) { return one.Intersect(keys) == keys; });
 }
 
 void Secondary::Enter(const Phase& next, Epoch epoch) {
-  if (next.number <= phase.number) return;
+  if (next.rank() <= phase.rank()) return;
   if (next.follows() && next.number != phase.number + 1) spoiled = epoch;
   if (spoiled <= next.anew) spoiled = 0;
   phase = next;
   loaded.clear();
 }
 
-void Secondary::NoteLoaded(Bounds keys) {
-  std::erase_if(loaded, [&](const Bounds& one) {
+void Unite(std::vector<Bounds>& intervals, Bounds keys) {
+  std::erase_if(intervals, [&](const Bounds& one) {
     const auto is_apart = [](const Bounds& lower, const Bounds& upper) {
       return !lower.end.empty() && lower.end < upper.start;
     };
@@ -26,7 +36,7 @@ void Secondary::NoteLoaded(Bounds keys) {
     keys = {std::min(keys.start, one.start), keys.EndsBefore(one.end) ? one.end : keys.end};
     return true;
   });
-  loaded.insert(std::ranges::upper_bound(loaded, keys.start, {}, &Bounds::start), keys);
+  intervals.insert(std::ranges::upper_bound(intervals, keys.start, {}, &Bounds::start), keys);
 }
 
 }  // namespace weir::log

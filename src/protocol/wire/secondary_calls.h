@@ -26,7 +26,9 @@ struct EnterPhase {
   log::Phase phase;  // With the number 0, it only asks.
   // For the first range: all ranges have committed these keys' rows of that phase.
   std::optional<Bounds> loaded;
-  WEIR_FIELDS(key, phase, loaded)
+  // For the first range: this is a proposal, which holds only while the range is in that phase.
+  std::optional<log::Phase::Rank> after;
+  WEIR_FIELDS(key, phase, loaded, after)
 };
 
 // Gives keys the values that they have at a phase's target, in the range that holds the interval's
@@ -39,7 +41,7 @@ struct LoadRows {
   static constexpr UnixMs kErased = 1;
   using Reply = Route;  // The keys beyond its end need another call.
 
-  uint64_t phase = 0;     // Its number.
+  log::Phase::Rank phase;
   Bounds interval;        // Not empty.
   std::string_view rows;  // As in a Scan's page. If there are none, the interval is cleared.
   WEIR_FIELDS(phase, interval, rows)

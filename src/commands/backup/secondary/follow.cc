@@ -61,7 +61,7 @@ class Conductor {
 
   absl::Status Step() {
     const bool is_loading = phase().kind == Kind::kLoading;
-    if (phases_.is_spoiled() || (is_loading && phase().target < options_.at_least))
+    if (phases_.is_spoiled() || (is_loading && phase().target.time < options_.at_least))
       return ChooseNext();
     if (is_loading && phases_.first().HasLoaded(Bounds{})) {
       return phases_.Propose({.kind = Kind::kHidden,
@@ -86,8 +86,9 @@ class Conductor {
     if (promotes_) return ChooseLast();
     if (phase().promotes) return Wait(kTroublePause, "a promotion is unfinished: run it again");
     // Two processes that find different files damaged must not undo each other's work.
-    const UnixMs lowest =
-        phases_.is_spoiled() ? phase().point : std::max(phase().point, phase().target) + 1;
+    const UnixMs lowest = phases_.is_spoiled()
+                              ? phase().point.number
+                              : std::max(phase().point.number, phase().target.number) + 1;
     const auto next = points_.After(phase(), phases_.spoiled(), lowest);
     WEIR_TRY(worker_pool_.status());
     if (!next.ok()) return Wait(kTroublePause, std::string(next.status().message()));
@@ -101,19 +102,19 @@ class Conductor {
   absl::Status ChooseLast() {
     std::optional<Phase> next;
     if (has_folder()) {
-      auto found = points_.After(phase(), phases_.spoiled(), phase().point);
+      auto found = points_.After(phase(), phases_.spoiled(), phase().point.number);
       WEIR_TRY(found.status());
       next = *std::move(found);
       if (points_.passed_over()) spdlog::warn("the backup has later points, but none is whole");
     }
     const bool is_whole = phase().kind == Kind::kShown && !phases_.is_spoiled() &&
-                          (phase().point != 0 || !phase().follows());
+                          (!phase().point.empty() || !phase().follows());
     if (!next && !is_whole) {
       return absl::FailedPreconditionError(
           has_folder() ? "the cluster holds no whole point, and the folder has none to give it"
                        : "the cluster holds no whole point now, so it needs the backup's folder");
     }
-    const UnixMs last = next ? next->target : phase().point;
+    const UnixMs last = (next ? next->target : phase().point).time;
     if (last < options_.at_least) {
       return absl::FailedPreconditionError(
           fmt::format("the last whole point is {}, which is before --at-least", FormatTime(last)));
@@ -148,7 +149,7 @@ class Conductor {
     std::optional<Progress> progress;
     if (loading.anew) {
       spdlog::info("loading {} anew, as of {}", DescribeKeys(options_.keys),
-                   FormatTime(loading.target));
+                   FormatTime(loading.target.time));
       SplitForStretches(target_, stretches);
       progress.emplace("Loading", contents.rows_size());
     }
@@ -228,7 +229,7 @@ std::string StopOldPrimary(const Phase& phase, const Target& target, const Optio
   const bool has_its_folder =
       !options.path.empty() && PrimaryOf(folder, target).value_or("") == phase.primary;
   const absl::Status stopped = has_its_folder
-                                   ? TellOldPrimary(folder, phase.point, worker_pool)
+                                   ? TellOldPrimary(folder, phase.point.time, worker_pool)
                                    : absl::NotFoundError("it is told only through its folder");
   if (stopped.ok()) return "The old primary has been demoted.";
   return fmt::format("The old primary may still take writes, unless you have demoted it: {}.",
@@ -252,14 +253,16 @@ Summary Follow(const control::Access& access, const Options& options, WorkerPool
   spdlog::info("following {} for {}", folder.path(), DescribeKeys(options.keys));
   const absl::Status status = conductor.Run(*primary);
   if (absl::IsCancelled(status)) {
-    return phase.point == 0 ? "Stopped before the first point."
-                            : fmt::format("Stopped at the point {}.", FormatTime(phase.point));
+    return phase.point.empty()
+               ? "Stopped before the first point."
+               : fmt::format("Stopped at the point {}.", FormatTime(phase.point.time));
   }
   WEIR_TRY(status);
   if (phase.number == 0)
     return absl::DataLossError("a recovery has left the cluster without any keys; run this again");
   if (phase.read_only()) return CheckFollows(phase, *primary, folder);
-  return fmt::format("The cluster has been promoted at the point {}.", FormatTime(phase.point));
+  return fmt::format("The cluster has been promoted at the point {}.",
+                     FormatTime(phase.point.time));
 }
 
 Summary Promote(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
@@ -268,7 +271,7 @@ Summary Promote(const control::Access& access, const Options& options, WorkerPoo
   Conductor conductor(*target, options, worker_pool, /*promotes=*/true);
   WEIR_TRY(conductor.phases().Refresh());
   const Phase& phase = conductor.phase();
-  if (!phase.read_only() && phase.point == 0) return "The cluster is writable already.";
+  if (!phase.read_only() && phase.point.empty()) return "The cluster is writable already.";
   if (phase.follows() && options.path.empty() && !options.as_is) {
     return absl::InvalidArgumentError(
         "name the backup's folder, as it may have later points; if it is lost, give --as-is");
@@ -281,14 +284,15 @@ Summary Promote(const control::Access& access, const Options& options, WorkerPoo
   }
   WEIR_TRY(conductor.Run(std::string(phase.primary)));
   if (phase.read_only()) return absl::AbortedError("the cluster has been demoted meanwhile");
-  if (phase.point == 0) return "The cluster is writable again.";
-  if (phase.point < options.at_least) {
+  if (phase.point.empty()) return "The cluster is writable again.";
+  if (phase.point.time < options.at_least) {
     return absl::FailedPreconditionError(
         fmt::format("an earlier promotion has ended at the point {}, which is before --at-least",
-                    FormatTime(phase.point)));
+                    FormatTime(phase.point.time)));
   }
   return fmt::format("Promoted at the point {}. The cluster is writable. {}",
-                     FormatTime(phase.point), StopOldPrimary(phase, *target, options, worker_pool));
+                     FormatTime(phase.point.time),
+                     StopOldPrimary(phase, *target, options, worker_pool));
 }
 
 Summary Demote(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
@@ -298,7 +302,6 @@ Summary Demote(const control::Access& access, const Options& options, WorkerPool
   if (!options.path.empty()) primary = PrimaryOf(Folder(options.path, worker_pool), *target);
   WEIR_TRY(primary.status());
   Phases phases(*target, worker_pool);
-  WEIR_TRY(phases.Refresh());
   WEIR_TRY(phases.Demote(*primary));
   if (primary->empty()) return "The cluster is read-only.";
   return fmt::format("The cluster is read-only. `weir restore {} --follow` will replace its keys.",

@@ -1,31 +1,108 @@
 #include "commands/backup/secondary/phases.h"
 
-#include "client/reads/sweep.h"
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "commands/backup/continuous/folder.h"
 #include "common/base/check.h"
 
 namespace weir::backup {
+namespace {
 
-absl::Status Phases::Propose(log::Phase next) {
-  WEIR_CHECK(spread_number_ == phase().number);
-  next.number = phase().number + 1;
-  return Enter(std::move(next), std::nullopt);
+// What intervals leave out that are in order and apart.
+std::string DescribeGaps(const std::vector<Bounds>& intervals) {
+  std::vector<std::string> gaps;
+  std::string start;
+  for (const Bounds& keys : intervals) {
+    if (start < keys.start) gaps.push_back(DescribeKeys({start, keys.start}));
+    start = keys.end;
+  }
+  if (intervals.empty() || !start.empty()) gaps.push_back(DescribeKeys({start, ""}));
+  return fmt::format("{}", fmt::join(gaps, ", "));
 }
 
-absl::Status Phases::Demote(const std::string& primary) {
-  while (!phase().read_only() || (!primary.empty() && phase().primary != primary))
-    WEIR_TRY(Propose({.kind = log::Phase::Kind::kShown, .primary = primary}));
+}  // namespace
+
+absl::Status Phases::Propose(log::Phase next) {
+  WEIR_CHECK(spread_ == phase().rank());
+  WEIR_CHECK(phase().read_only() || phase().Then(next) == phase().Demoted());
+  return Enter({.phase = phase().Then(std::move(next)), .after = phase().rank()});
+}
+
+absl::Status Phases::Demote(const std::string& primary, uint64_t folder) {
+  const auto is_bound = [&] {
+    return primary.empty() || (phase().primary == primary && phase().folder == folder);
+  };
+  do {
+    WEIR_TRY(DemoteEach());
+    WEIR_TRY(Refresh());
+    if (phase().read_only() && !is_bound())
+      WEIR_TRY(Propose({.kind = log::Phase::Kind::kShown, .primary = primary, .folder = folder}));
+  } while (!phase().read_only() || !is_bound());
   return absl::OkStatus();
 }
 
-absl::Status Phases::Enter(log::Phase phase, std::optional<Bounds> loaded) {
-  WEIR_TRY(AskFirst({.phase = std::move(phase), .loaded = std::move(loaded)}));
-  while (spread_number_ != first_.phase.number) {
+// The first answer is enough to begin, so no range waits for one that is out of service.
+absl::Status Phases::DemoteEach() {
+  log::Phase carried;
+  std::vector<Bounds> reached;
+  client::Sweep<wire::EnterPhase> sweep(
+      session_.reads(), [&] { session_.Finish(sweep.status()); },
+      [&](const Bounds& keys, const wire::EnterPhase::Reply& reply) {
+        session_.reads().locator().Confirm(keys.start, reply.route);
+        const log::Phase& found = reply.state.phase;
+        if (found.read_only()) log::Unite(reached, keys);
+        log::Phase next = found.read_only() ? found : found.Demoted();
+        if (next.rank() <= carried.rank()) return;
+        carried = std::move(next);
+        CoverEachRange(sweep, carried);
+      });
+  const absl::Status status = session_.Insist("reach all ranges", [&] {
+    sweep.Reset();
+    CoverEachRange(sweep, carried);
+  });
+  if (!absl::IsUnavailable(status) || reached == std::vector{Bounds{}}) return status;
+  return absl::UnavailableError(fmt::format("{} may still take writes, and no others: {}",
+                                            DescribeGaps(reached), std::string(status.message())));
+}
+
+absl::StatusOr<log::Phase> Phases::Peek() {
+  std::optional<log::Phase> latest;
+  client::Sweep<wire::EnterPhase> sweep(
+      session_.reads(), [&] { session_.Finish(latest ? Status{} : sweep.status()); },
+      [&](const Bounds& /*keys*/, const wire::EnterPhase::Reply& reply) {
+        if (!latest || reply.state.phase.rank() > latest->rank()) latest = reply.state.phase;
+      });
+  WEIR_TRY(session_.Insist("reach any range", [&] {
+    sweep.Reset();
+    CoverEachRange(sweep, {});
+  }));
+  return *latest;
+}
+
+// A sweep by itself finds no range behind one that is not served.
+void Phases::CoverEachRange(client::Sweep<wire::EnterPhase>& sweep, const log::Phase& phase) const {
+  std::set<std::string> starts = {""};
+  for (const control::RangeStatus& range : target_.ranges)
+    starts.insert(range.route.range.bounds.start);
+  const auto state = target_.mirror->state();
+  for (const auto& [id, route] : state->routes) starts.insert(route.range.bounds.start);
+  for (auto start = starts.begin(); start != starts.end(); ++start) {
+    const auto end = std::next(start);
+    sweep.Cover({*start, end == starts.end() ? "" : *end}, {.phase = phase});
+  }
+}
+
+absl::Status Phases::Enter(const wire::EnterPhase& request) {
+  WEIR_TRY(AskFirst(request));
+  while (spread_ != phase().rank()) {
     const absl::StatusOr<log::Phase> latest = Spread();
     WEIR_TRY(latest.status());
-    if (latest->number == first_.phase.number) {
-      spread_number_ = latest->number;
+    if (latest->rank() == phase().rank()) {
+      spread_ = latest->rank();
     } else {
-      // The first range has it already, unless a recovery has set that back.
+      // The first range has it already, unless it was recovered or has missed a demotion.
       WEIR_TRY(AskFirst({.phase = *latest}));
     }
   }
@@ -48,7 +125,7 @@ absl::StatusOr<log::Phase> Phases::Spread() {
       session_.reads(), [&] { session_.Finish(sweep.status()); },
       [&](const Bounds& keys, const wire::EnterPhase::Reply& reply) {
         session_.reads().locator().Confirm(keys.start, reply.route);
-        if (reply.state.phase.number > latest.number) latest = reply.state.phase;
+        if (reply.state.phase.rank() > latest.rank()) latest = reply.state.phase;
         spoiled_ = std::max(spoiled_, reply.state.spoiled);
       });
   WEIR_TRY(session_.Insist("reach all ranges", [&] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/reads/sweep.h"
 #include "commands/backup/session.h"
 #include "protocol/wire/secondary_calls.h"
 
@@ -9,17 +10,23 @@ namespace weir::backup {
 // that another process would need, so any number may do this at once, or stop at any moment.
 class Phases {
  public:
-  Phases(const Target& target, WorkerPool& worker_pool) : session_(target, worker_pool) {
+  Phases(const Target& target, WorkerPool& worker_pool)
+      : target_(target), session_(target, worker_pool) {
     session_.LearnRoutes();
   }
 
   // Each of these returns once all ranges have entered the present phase, or a later one.
-  absl::Status Refresh() { return Enter({}, std::nullopt); }
+  absl::Status Refresh() { return Enter({}); }
   // It comes next, unless another was quicker.
   absl::Status Propose(log::Phase next);
-  // Makes the cluster read-only, and binds it to that primary unless the id is empty.
-  absl::Status Demote(const std::string& primary);
-  absl::Status NoteLoaded(const Bounds& keys) { return Enter(phase(), keys); }
+  // Makes the cluster read-only, and binds it to that primary and folder unless the first is empty.
+  // If it fails for a range that is out of service, all others are read-only. It needs no
+  // Refresh().
+  absl::Status Demote(const std::string& primary, uint64_t folder = 0);
+  absl::Status NoteLoaded(const Bounds& keys) { return Enter({.phase = phase(), .loaded = keys}); }
+
+  // The latest phase among the ranges that answer. It changes nothing, not even phase().
+  absl::StatusOr<log::Phase> Peek();
 
   const log::Phase& phase() const { return first_.phase; }
   const log::Secondary& first() const { return first_; }
@@ -29,14 +36,17 @@ class Phases {
   Session& session() { return session_; }
 
  private:
-  absl::Status Enter(log::Phase phase, std::optional<Bounds> loaded);
+  absl::Status DemoteEach();
+  void CoverEachRange(client::Sweep<wire::EnterPhase>& sweep, const log::Phase& phase) const;
+  absl::Status Enter(const wire::EnterPhase& request);
   absl::Status AskFirst(const wire::EnterPhase& request);
   // Returns the latest phase that any range is in.
   absl::StatusOr<log::Phase> Spread();
 
+  const Target& target_;
   Session session_;
   log::Secondary first_;
-  std::optional<uint64_t> spread_number_;
+  std::optional<log::Phase::Rank> spread_;  // All ranges have entered it.
   Epoch spoiled_ = 0;
 };
 

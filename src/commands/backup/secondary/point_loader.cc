@@ -156,7 +156,7 @@ void PointLoader::Send(Piece piece) {
   unsent_size_ -= size;
   sent_size_ += size;
   auto kept = std::make_unique<Piece>(std::move(piece));
-  const wire::LoadRows request{phase_.number, kept->interval, kept->rows};
+  const wire::LoadRows request{phase_.rank(), kept->interval, kept->rows};
   session_.reads().Ask(client::LeadingKey(request.interval, false), request,
                        [this, size, kept = std::move(kept)](const auto& result, client::Link*) {
                          sent_size_ -= size;

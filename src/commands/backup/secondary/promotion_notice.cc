@@ -21,9 +21,10 @@ absl::Status HeedOnce(const Folder& folder, const Target& target, WorkerPool& wo
   if (absl::IsNotFound(notice.status())) return absl::OkStatus();
   if (!notice.ok() || notice->heeded) return notice.status();
   Phases phases(target, worker_pool);
-  WEIR_TRY(phases.Refresh());
+  const absl::StatusOr<log::Phase> phase = phases.Peek();
+  WEIR_TRY(phase.status());
   // The roles have been switched back since.
-  if (phases.phase().point > notice->point) return folder.Remove(names::kPromoted);
+  if (phase->promoted.time > notice->point) return folder.Remove(names::kPromoted);
   WEIR_TRY(phases.Demote(/*primary=*/""));
   spdlog::warn("a secondary was promoted at the point {}, so this cluster is now read-only",
                FormatTime(notice->point));

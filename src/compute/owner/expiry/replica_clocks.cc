@@ -10,7 +10,7 @@ constexpr Duration kDelayPeriod = 3ms;
 // A secondary's keys expire as they had by the point that it shows.
 std::optional<TimeSpan> UpToPoint(std::optional<TimeSpan> span, const log::Secondary& secondary) {
   if (!span || !secondary.follows()) return span;
-  const UnixMs point = secondary.phase.point;
+  const UnixMs point = secondary.phase.point.time;
   return TimeSpan{std::min(span->earliest, point), std::min(span->latest, point)};
 }
 

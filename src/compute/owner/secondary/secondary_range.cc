@@ -37,7 +37,8 @@ std::optional<std::vector<log::Mutation>> MutationsIn(std::string_view rows, con
 void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
   const log::RangeState& state = log_.state();
   log::Secondary next = state.secondary;
-  next.Enter(request.phase, log_.epoch());
+  if (!request.after || *request.after == next.phase.rank())
+    next.Enter(request.phase, log_.epoch());
   if (request.loaded && next.phase == request.phase) next.NoteLoaded(*request.loaded);
   const bool changes = next != state.secondary;
   if (changes && (!next.valid() || next.loaded.size() > kLoadedCountMax))
@@ -55,7 +56,7 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
   // A range that was joined to this one had yet to enter the phase, so nothing is loaded so far.
   const log::Pin* pin = state.FindPin(log::kShownPin);
   const bool is_whole = state.secondary.phase.kind == Kind::kShown
-                            ? state.secondary.spoiled == 0 && next.phase.point != 0 &&
+                            ? state.secondary.spoiled == 0 && !next.phase.point.empty() &&
                                   next.phase.point == state.secondary.phase.point
                             : pin != nullptr && pin->bounds != state.range.bounds;
   if (next.phase.kind == Kind::kLoading && is_whole) Pin();
@@ -70,7 +71,7 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
   // Keys expire here while the range is hidden, and so at one time in all ranges.
   const bool expires = next.phase.kind == Kind::kHidden && state.deadline_max != 0;
   time_.ReachAndCommit(
-      expires ? next.phase.point : 0,
+      expires ? next.phase.point.time : 0,
       lifetime_.Guard([this, to,
                        reply = wire::EnterPhase::Reply{state.range.bounds, route(), next}](
                           bool committed) {
@@ -111,7 +112,7 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::LoadRows& request) {
 bool SecondaryRange::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::LoadRows& request) {
   const log::RangeState& state = log_.state();
   const log::Phase& phase = state.secondary.phase;
-  if (phase.number != request.phase || phase.kind != Kind::kLoading) {
+  if (phase.rank() != request.phase || phase.kind != Kind::kLoading) {
     lane_.server.Fail(to, Code::kInvalid, wire::LoadRows::kPhaseIsOver);
   } else if (!state.range.bounds.Contains(request.interval.start)) {
     lane_.server.Fail(to, Code::kRetry, "the range was split");

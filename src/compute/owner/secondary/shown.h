@@ -25,7 +25,7 @@ inline Position ShownPosition(const Replicator& log) {
   if (!state.secondary.follows()) [[likely]]
     return log.commit();
   const log::Phase& phase = state.secondary.phase;
-  if (phase.point == 0 || state.secondary.spoiled != 0) return kHidden;
+  if (phase.point.empty() || state.secondary.spoiled != 0) return kHidden;
   return phase.kind == log::Phase::Kind::kShown ? log.commit() : PinnedPosition(log);
 }
 
