@@ -294,8 +294,10 @@ TEST_F(FoldersTest, ARaisedLevelStaysInEachHalf) {
 TEST_F(FoldersTest, RefusesAHigherFormatLevel) {
   Use("data", "fast");
   Save("fast/journal", "node-identity",
-       Encoded(Superblock{.format_level = 4, .cluster_id = "cluster", .node_name = "memory-0"}));
-  EXPECT_THAT(Refusal("data", "fast"), HasSubstr("has format level 4"));
+       Encoded(Superblock{
+           .format_level = kKnownLevel + 1, .cluster_id = "cluster", .node_name = "memory-0"}));
+  EXPECT_THAT(Refusal("data", "fast"),
+              HasSubstr("has format level " + std::to_string(kKnownLevel + 1)));
 }
 
 // Folders as the releases 0.1.x left them.

@@ -11,7 +11,7 @@ inline constexpr uint8_t kVerbFormatVersion = 2;
 
 // From that wire version, this code and an age in milliseconds may come before a verb.
 inline constexpr uint8_t kBackdateCode = 5;
-inline constexpr uint16_t kBackdateWireVersion = 14;
+inline constexpr uint16_t kBackdateWireVersion = 15;
 
 inline constexpr size_t kBatchVerbsMax = 4096;
 // For one WRITE, and for all the READs of one batch together.

@@ -112,7 +112,7 @@ struct ReadFeed {
     // Of the record before `next`, if that was just read. Only owners know whose log a stream is,
     // so a memory node may leave it to them to mark `next`.
     Fixed64 checksum;
-    Since<14, bool, IfUnknown::kOmit> at_link;  // It has stopped for that.
+    Since<15, bool, IfUnknown::kOmit> at_link;  // It has stopped for that.
     WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum, at_link)
   };
 
@@ -128,8 +128,8 @@ struct ReadFeed {
   std::optional<FeedPlace> until;
   // A link is a trace of a transaction across groups among its keys. It stops before the first,
   // unless it is reading a batch. A reader that says neither knows no batches, and gets kDenied.
-  Since<14, std::optional<bool>, IfUnknown::kOmit> passes_links;
-  Since<14, bool, IfUnknown::kOmit> wants_times;
+  Since<15, std::optional<bool>, IfUnknown::kOmit> passes_links;
+  Since<15, bool, IfUnknown::kOmit> wants_times;
   WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until, passes_links,
               wants_times)
 
@@ -196,7 +196,7 @@ struct ListLogFiles {
 
   uint64_t after = 0;  // The `last` of the page before.
   // The extents may then be any that have the same positions as the files, and so far fewer.
-  Since<14, bool, IfUnknown::kOmit> merged;
+  Since<15, bool, IfUnknown::kOmit> merged;
   WEIR_FIELDS(after, merged)
 };
 

@@ -97,7 +97,7 @@ struct ReplicaSummary {
   Since<14, std::vector<log::Witness>, IfUnknown::kOmit>
       witnesses;  // Likewise at the end of its log.
   // Of the log up to `applied`. See log::RangeState.
-  Since<14, UnixMs, IfUnknown::kOmit> whole_until;
+  Since<15, UnixMs, IfUnknown::kOmit> whole_until;
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               immutable_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
               pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end,

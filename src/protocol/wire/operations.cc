@@ -5,6 +5,7 @@
 #include "common/base/keys.h"
 #include "common/base/numbers.h"
 #include "common/base/zigzag.h"
+#include "protocol/log/transactions.h"
 
 namespace weir::wire {
 namespace {
@@ -15,7 +16,7 @@ constexpr uint8_t kFailed = 3;
 constexpr uint8_t kHasNumbers = 4;
 constexpr uint8_t kHasExpiry = 8;
 
-constexpr uint32_t kTransactionsLevel = 3;
+constexpr uint32_t kFloorsLevel = 3;
 
 template <class Signed>
 bool ReadSigned(Reader& reader, Signed& number) {
@@ -93,7 +94,7 @@ size_t SizeOf(const Operation& step) {
 
 Status ValidateAcrossGroups(std::span<const Operation> steps, size_t size, uint32_t level) {
   const auto refusal = [](std::string_view why) { return Status{Status::Code::kCrossGroup, why}; };
-  if (level < kTransactionsLevel) return kNeedsUpgrade;
+  if (level < log::kTransactionsLevel) return kNeedsUpgrade;
   // The client adds a step that only names the home.
   const Operation& first = steps.front();
   const size_t lead_count = first.kind == Operation::Kind::kRead && !ReadsKey(first) ? 1 : 0;
@@ -176,7 +177,7 @@ Status Validate(std::span<const Operation> operations, uint32_t level) {
     }
     const bool has_bound = ComparesIntegers(step.condition);
     if (has_bound && !ParseInteger(step.expected)) return {Status::Code::kInvalid, kNotAnInteger};
-    if (level < kTransactionsLevel && (has_bound || step.kind == Operation::Kind::kAdd)) {
+    if (level < kFloorsLevel && (has_bound || step.kind == Operation::Kind::kAdd)) {
       return kNeedsUpgrade;
     }
     if (step.expiry_ms != 0 && !SetsDeadline(step)) {

@@ -59,7 +59,7 @@ inline constexpr Status kUnknownField{
 
 inline constexpr Status kNeedsUpgrade{
     Status::Code::kInvalid,
-    "ADDBY, IFGE, IFLE and transactions across groups need `weir upgrade finish` to be run first"};
+    "features that are new in this release need `weir upgrade finish` to be run first"};
 
 // If they do, the group of the first is the transaction's home.
 bool SpansGroups(std::span<const Operation> steps);

@@ -82,7 +82,7 @@ TEST(Operations, LimitsAreInclusive) {
 }
 
 TEST(Operations, SeveralGroupsNeedTheLevel) {
-  const auto passes = [](const std::vector<Operation>& steps) { return Validate(steps, 2).ok(); };
+  const auto passes = [](const std::vector<Operation>& steps) { return Validate(steps, 3).ok(); };
   EXPECT_TRUE(passes({{.key = "t/{1}a"}, {.key = "t/{1}b"}}));
   EXPECT_TRUE(passes({{.key = "plain"}, {.key = "plain"}}));
   EXPECT_FALSE(passes({{.key = "t/{1}a"}, {.key = "u/{1}a"}}));

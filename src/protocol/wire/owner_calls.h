@@ -169,9 +169,10 @@ struct Vouch {
     Fixed64 answered;
     std::vector<std::string> unreached;
     bool stranded = false;
+    Since<14, bool, IfUnknown::kOmit> is_narrow{};  // Only release 0.5 sets or reads it.
     // This only goes with `unreached`.
     Since<14, std::optional<Fixed64>, IfUnknown::kOmit> informed;  // By the lane's clock.
-    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, informed)
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, is_narrow, informed)
   };
 
   bool at_once = false;  // A recent contact will do.
@@ -225,7 +226,7 @@ struct Scan {
   Fixed64 snapshot;
   ReadingParty party;
   // Of a secondary: kLatest is what it has loaded so far, and not the point that it shows.
-  Since<14, bool> as_loaded;
+  Since<15, bool> as_loaded;
   WEIR_FIELDS(interval, limit, reverse, at, snapshot, party, as_loaded)
 };
 
@@ -287,7 +288,7 @@ struct Hold {
     Route route;  // With the bounds at `at`.
     Fixed64 hold;
     ExpiryTimes times;
-    Since<14, bool, IfUnknown::kOmit> met_locks;
+    Since<15, bool, IfUnknown::kOmit> met_locks;
     WEIR_FIELDS(at, route, hold, times, met_locks)
   };
 
@@ -300,8 +301,8 @@ struct Hold {
   ReadingParty party;
   Since<14, Bounds, IfUnknown::kOmit> keys;  // No others will be read at the position.
   // Unless it is empty, only these of them. They are encoded one after another.
-  Since<14, std::string, IfUnknown::kOmit> listed;
-  Since<14, Drain, IfUnknown::kOmit> drain;
+  Since<15, std::string, IfUnknown::kOmit> listed;
+  Since<15, Drain, IfUnknown::kOmit> drain;
   WEIR_FIELDS(key, freeze, watch, route_only, stop, party, keys, listed, drain)
 
   bool drains() const { return !freeze && drain.value.id != 0; }
@@ -326,7 +327,7 @@ struct HoldLane {
     Route route;                // Of the key.
     std::vector<Route> others;  // Without `freeze` or a drain. None is confirmed.
     Fixed64 hold;
-    Since<14, bool, IfUnknown::kOmit> met_locks;
+    Since<15, bool, IfUnknown::kOmit> met_locks;
     WEIR_FIELDS(route, others, hold, met_locks)
   };
 
@@ -335,7 +336,7 @@ struct HoldLane {
   bool freeze = false;
   TimeStop stop;
   ReadingParty party;
-  Since<14, Drain, IfUnknown::kOmit> drain;
+  Since<15, Drain, IfUnknown::kOmit> drain;
   WEIR_FIELDS(key, interval, freeze, stop, party, drain)
 
   bool drains() const { return !freeze && drain.value.id != 0; }
@@ -483,7 +484,7 @@ struct Take {
   // With `surveyed`: no other memory node can come back, as the recovery has retired them.
   Since<14, bool> others_retired;
   // With `found` and `accept_loss`: the cluster's latest. The range begins in none before it.
-  Since<14, log::Phase> phase{};
+  Since<15, log::Phase> phase{};
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
               ancestor_joined, sole_copy, surveyed, end_below, others_retired, phase)
 };
@@ -613,8 +614,8 @@ struct OwnedRange {
   // The silent last owner for which the take-over waits without limit; empty if there is none.
   Since<13, std::string, IfUnknown::kOmit> awaited_owner;
   // Without these braces GCC 12 crashes on a list that leaves the fields out.
-  Since<14, log::Phase, IfUnknown::kOmit> phase{};
-  Since<14, std::vector<StuckTransaction>, IfUnknown::kOmit> stuck_transactions{};
+  Since<15, log::Phase, IfUnknown::kOmit> phase{};
+  Since<15, std::vector<StuckTransaction>, IfUnknown::kOmit> stuck_transactions{};
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
               differences, level, time_lead_ms, time_lag_ms, blocking_snapshot, awaited_owner,
               phase, stuck_transactions)
@@ -628,9 +629,9 @@ struct LaneTotals {
   uint64_t late_writes = 0;
   uint64_t refused_writes = 0;
   uint64_t reads = 0;                                   // Lookups and pages of scans.
-  Since<14, uint64_t, IfUnknown::kOmit> failed_guards;  // Transactions that a check has ended.
-  Since<14, uint64_t, IfUnknown::kOmit> aborts;  // Locks that were given up, to be taken again.
-  Since<14, uint64_t, IfUnknown::kOmit> lock_waits;
+  Since<15, uint64_t, IfUnknown::kOmit> failed_guards;  // Transactions that a check has ended.
+  Since<15, uint64_t, IfUnknown::kOmit> aborts;  // Locks that were given up, to be taken again.
+  Since<15, uint64_t, IfUnknown::kOmit> lock_waits;
   WEIR_FIELDS(writes, late_writes, refused_writes, reads, failed_guards, aborts, lock_waits)
 };
 

@@ -120,7 +120,7 @@ struct Fence {
   // The highest that the caller knows. A node at a higher one promises nothing: kUnsupported.
   uint32_t known_level = kKnownLevel;
   // With `found`, as in Take. kRetry unless the node has the level that it needs.
-  Since<14, log::Phase> phase{};
+  Since<15, log::Phase> phase{};
   WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial,
               wants_room, known_level, phase)
 };
@@ -159,7 +159,7 @@ struct Sync {
   // As quorum::Freeing allows, the keys from this one on, if the range no longer has them.
   std::optional<std::string> may_drop_from;
   bool sole_copy = false;                               // As in Take.
-  Since<14, uint32_t, IfUnknown::kOmit> unused_for_ms;  // As in Fence::Reply.
+  Since<15, uint32_t, IfUnknown::kOmit> unused_for_ms;  // As in Fence::Reply.
   WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_from, sole_copy,
               unused_for_ms)
 };

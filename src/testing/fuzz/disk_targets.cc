@@ -183,25 +183,26 @@ Inputs LogSeeds() {
     return InputOf({static_cast<uint8_t>(kind), body});
   };
   using enum log::Kind;
-  return {seed(kStart, Encoded(log::Start{3})),
-          seed(kWrites, writes.view()),
+  return {
+      seed(kStart, Encoded(log::Start{3})),
+      seed(kWrites, writes.view()),
+      seed(kSplit, Encoded(log::Split{"t/c", 12})),
+      seed(kHorizon, Encoded(log::Horizon{20})),
+      seed(kComplete, ""),
+      seed(kSwap, Encoded(log::Replicas{{"memory-0", "memory-1", "memory-2", "memory-3"}})),
+      seed(kReplicas, Encoded(log::Replicas{{"memory-0", "memory-3"}})),
+      seed(kPin, Encoded(log::Pin{78, 9000, {"t/b", "t/e"}, 1'000'000, 60'000})),
+      seed(kUnpin, Encoded(log::Unpin{77})),
+      seed(kSeal, ""),
+      seed(kLevel, Encoded(log::Level{1})),
+      seed(kWrites, writes.view()) + seed(kTime, Encoded(log::Time{5000})),
+      seed(kLevel, Encoded(log::Level{log::kTransactionsLevel})) + seed(kEntries, entries.view()),
+      seed(kLevel, Encoded(log::Level{log::kTransactionsLevel})) + seed(kEntries, opening) +
           seed(kSplit, Encoded(log::Split{"t/c", 12})),
-          seed(kHorizon, Encoded(log::Horizon{20})),
-          seed(kComplete, ""),
-          seed(kSwap, Encoded(log::Replicas{{"memory-0", "memory-1", "memory-2", "memory-3"}})),
-          seed(kReplicas, Encoded(log::Replicas{{"memory-0", "memory-3"}})),
-          seed(kPin, Encoded(log::Pin{78, 9000, {"t/b", "t/e"}, 1'000'000, 60'000})),
-          seed(kUnpin, Encoded(log::Unpin{77})),
-          seed(kSeal, ""),
-          seed(kLevel, Encoded(log::Level{1})),
-          seed(kWrites, writes.view()) + seed(kTime, Encoded(log::Time{5000})),
-          seed(kLevel, Encoded(log::Level{3})) + seed(kEntries, entries.view()),
-          seed(kLevel, Encoded(log::Level{3})) + seed(kEntries, opening) +
-              seed(kSplit, Encoded(log::Split{"t/c", 12})),
-          seed(kClear, Encoded(log::Clear{{5, 41}, {"t/b", "t/e"}})),
-          seed(kIdentity, Encoded(log::Identity{"memory-0", 5, 6})),
-          seed(kJoin, Encoded(log::Join{"x", 1, Encoded(retries),
-                                        Encoded(std::string("t/n"), std::string("1"))}))};
+      seed(kClear, Encoded(log::Clear{{5, 41}, {"t/b", "t/e"}})),
+      seed(kIdentity, Encoded(log::Identity{"memory-0", 5, 6})),
+      seed(kJoin, Encoded(log::Join{"x", 1, Encoded(retries),
+                                    Encoded(std::string("t/n"), std::string("1"))}))};
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ Files GoldenWithDeadlines() {
   );
 }
 
-// Of release 0.5: a sorted file with a packed chunk, and a checkpoint.
+// Of release 0.6: a sorted file with a packed chunk, and a checkpoint.
 Files GoldenPacked() {
   return FilesOf(
 #include "testing/fuzz/golden_packed.inc"

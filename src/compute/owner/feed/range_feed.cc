@@ -21,7 +21,7 @@ constexpr std::string_view kOtherHistory =
 // Not as kInvalid, on which an old backup would begin one base after another.
 constexpr std::string_view kNeedsBatches =
     "the feed has come to a transaction across groups, of which this reader could show half: "
-    "upgrade the program or its proxy to Weir 0.5 or later, and read on from the same cursor";
+    "upgrade the program or its proxy to Weir 0.6 or later, and read on from the same cursor";
 
 Counter read_bytes("weir_feed_read_bytes_total", "Bytes of changes given to readers of the feed");
 Counter expiries("weir_feed_expired_reads_total",
