@@ -62,12 +62,14 @@ std::string DisputedKeys(const quorum::Part& part) {
   return fmt::format("{}", fmt::join(descriptions, " and "));
 }
 
-absl::Status CheckSource(const Look& look, const quorum::Part& part) {
+absl::Status CheckSource(const Look& look, const RangeView& view, const quorum::Part& part) {
   if (part.latest == nullptr) {
     if (look.may_start_empty) return absl::OkStatus();
     return absl::FailedPreconditionError("no copy of it answers; " +
                                          UnlistedNodesRemedy(look.local_dir));
   }
+  if (!view.later_members.empty() && !look.may_start_empty)
+    return UnconfirmedGap(part.keys, look.survey, look.local_dir);
   if (!part.latest->trouble.empty()) {
     return absl::FailedPreconditionError(
         fmt::format("its latest copy, on {0}, cannot be read: {1}. Mend that and restart {0}. Or "
@@ -163,7 +165,7 @@ absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64
 
 absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Closure& closure,
                                     const quorum::Part& part) {
-  WEIR_TRY(CheckSource(look, part));
+  WEIR_TRY(CheckSource(look, view, part));
   const Epoch epoch = look.epoch;
   // `joined` ends the old ranges even if this take logs nothing.
   wire::Take take{{Hash(part.keys.start, epoch) | 1, part.keys, {}, /*joined=*/epoch},
@@ -212,7 +214,7 @@ Names CrampedReplicas(const Survey& survey, const wire::Take& take, uint64_t byt
 Reopening::Source SourceOf(const RangeView& view, const quorum::Part& part) {
   using enum Reopening::Source;
   if (part.latest == nullptr) return kNone;
-  if (part.latest->range() == view.id()) return kOwnCopy;
+  if (part.latest->range() == view.id()) return view.later_members.empty() ? kOwnCopy : kAcrossJoin;
   const Bounds& applied = part.latest->summary->route.range.bounds;
   const std::string& start = view.bounds().start;
   // An earlier recovery has begun to replace that copy's range.

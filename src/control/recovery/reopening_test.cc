@@ -64,6 +64,22 @@ TEST_F(ReopeningTest, KeysStartEmptyOnlyOnTheWordThatNoNodeIsUnlisted) {
   EXPECT_THAT(plan().at(1).take.status().message(), testing::HasSubstr("--no-unlisted-nodes"));
 }
 
+// The keys were joined and split off again while m0 was away, and their new nodes are lost.
+TEST_F(ReopeningTest, ALeftOverCopyDoesNotHideWhoHadTheKeysLast) {
+  survey.inventories["m0"].reply->replicas.push_back({state.routes[1], wire::Standing::kRestarted});
+  state.routes = {{2, {{2, {}, {"m3", "m4", "m5"}, /*joined=*/7}, 8}}};
+  for (const char* node : {"m3", "m4", "m5"})
+    state.members[node] = {.name = node, .role = Role::kMemory, .lost = true};
+  cluster_view = ClusterView::Draw(state, survey);
+  EXPECT_THAT(WhyClosed(cluster_view.ranges.at(0), state, survey).value().elsewhere,
+              testing::ElementsAre("m3", "m4", "m5"));
+  EXPECT_THAT(Refusal(/*may_start_empty=*/false), testing::HasSubstr("--no-unlisted-nodes"));
+  const Reopening plan = PlanReopenings(state, survey, cluster_view, "").at(0);
+  EXPECT_EQ(plan.take.value().donor, "m0");
+  EXPECT_EQ(plan.source, Reopening::Source::kAcrossJoin);
+  EXPECT_THAT(plan.given_up, testing::IsSupersetOf({"m3", "m4", "m5"}));
+}
+
 TEST_F(ReopeningTest, ALatestCopyThatCannotBeReadIsNamedAndNotPassedOver) {
   survey.inventories["m0"].reply->replicas.push_back(
       {.route = state.routes[1], .failure = "a write failed", .logged_end = 2});

@@ -433,9 +433,10 @@ class Doctor {
       if (!state_.IsLost(node)) awaited.push_back(node);
     }
     for (const std::string& node : closure.elsewhere) {
-      if (state_.IsLost(node)) continue;
-      causes.push_back(node + " is out of service and may hold a newer copy");
-      awaited.push_back(node);
+      const bool is_lost = state_.IsLost(node);
+      causes.push_back(fmt::format("{} is {} and may hold a newer copy", node,
+                                   is_lost ? "lost" : "out of service"));
+      if (!is_lost) awaited.push_back(node);
     }
     std::string safe_way;
     if (!awaited.empty() && (!closure.awaits_trust || closure.unvouched.size() == 1)) {

@@ -39,7 +39,7 @@ quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const 
 
 std::vector<std::string> NamedElsewhere(const RangeView& view, const ClusterState& state,
                                         const Survey& survey) {
-  std::set<std::string> named;
+  std::set<std::string> named(view.later_members.begin(), view.later_members.end());
   const auto add = [&](const Descriptor& range) {
     named.insert(range.replicas.begin(), range.replicas.end());
   };

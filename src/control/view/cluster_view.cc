@@ -291,10 +291,11 @@ void DropJoinedAway(Views& views, const ClusterState& state, const Survey& surve
 
 // A hollow range would be started empty, so it yields the keys that another has copies of. Its
 // route stays in the map until those are served, as it may be all that says that they are old.
-void YieldToCopies(RangeView& hollow, const Views& views, std::vector<RangeId>& obsolete) {
+void YieldToCopies(RangeView& hollow, Views& views, std::vector<RangeId>& obsolete) {
   const auto sealed = [](const Copy& copy) { return copy.second->sealed != 0; };
   Bounds& bounds = hollow.route.range.bounds;
-  for (const auto& [id, other] : views) {
+  const Bounds keys = bounds;
+  for (auto& [id, other] : views) {
     const std::string& start = other.bounds().start;
     if (!other.HasCopy() || other.bounds().empty()) continue;
     // A sealed range needs keys below it to be joined to.
@@ -304,6 +305,8 @@ void YieldToCopies(RangeView& hollow, const Views& views, std::vector<RangeId>& 
       bounds = kNoKeys;
       return;
     }
+    if (keys.Contains(start) && hollow.route.range.joined > other.route.range.joined)
+      std::ranges::copy(hollow.route.range.replicas, std::back_inserter(other.later_members));
     if (!bounds.Contains(start)) continue;
     hollow.served = nullptr;
     bounds = start == bounds.start ? kNoKeys : Bounds{bounds.start, start};

@@ -27,6 +27,9 @@ struct RangeView {
   bool awaits_lower = false;
   // No member has a copy or can still make one. The last in `route` is another node, which has.
   bool only_outsider_has_copy = false;
+  // Set if its copies are left over from before a join or a recovery, and stand in for later ranges
+  // that have no copy left. These are the members of those.
+  std::vector<std::string> later_members;
   // By memory node, whether that is a member or not.
   CopiesByNode replicas;
   // Those of them that are neither filled nor freed for now, with their first quorum::LastKeys.
