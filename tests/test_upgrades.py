@@ -100,6 +100,22 @@ def test_an_upgrade_is_not_called_finished_for_data_that_was_not_seen(new_cluste
     cluster.run("upgrade", "finish")
 
 
+def test_finishing_an_upgrade_retires_no_node_with_the_last_copy_of_some_keys(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, memory=6, compute_args="--fixed-replicas")
+    cluster.patient().set("k", "v")
+    holders = cluster.status()["ranges"][0]["replicas"]
+    for name in holders:
+        cluster.kill(name)
+    for name in holders:
+        cluster.run("node", "lost", name)
+    done = cluster.run("upgrade", "finish", check=False)
+    assert done.returncode == 1 and "some keys are not served" in done.stderr
+    for name in holders:
+        cluster.start(name)
+    assert cluster.patient().get("k") == b"v"
+
+
 def test_a_new_cluster_is_not_upgrading(cluster):
     status = cluster.status()
     assert {node["known_level"] for node in status["nodes"]} == {status["level"]}

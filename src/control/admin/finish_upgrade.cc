@@ -22,7 +22,8 @@ absl::Status CheckAllIsSeen(const Console& console, const std::string& local_dir
                     NameSome(silent), Command("node lost " + silent.front(), local_dir)));
   }
   const ClusterView& seen = console.cluster_view();
-  if (!seen.gaps.empty() || std::ranges::count(seen.ranges, nullptr, &RangeView::served) > 0) {
+  // An owner keeps its range for as long as nobody replaces it, even with all its copies gone.
+  if (!seen.gaps.empty() || !std::ranges::all_of(seen.ranges, &RangeView::HasQuorum)) {
     return absl::AbortedError(fmt::format("some keys are not served; see `{}`, and run it again",
                                           Command("status", local_dir)));
   }
