@@ -41,9 +41,9 @@ TEST(NodeFormats, ReadsTheGoldenSuperblockAndNoHigherLevel) {
   EXPECT_EQ(block.generation, (node::Generation{300, 5}));
   EXPECT_EQ(block.shared, (node::Generation{300, 4}));
 
-  Fill(disk, SmallFiles({{"node-identity", "0204" + rest + "ff"}}));
+  Fill(disk, SmallFiles({{"node-identity", "0205" + rest + "ff"}}));
   EXPECT_THAT(node::LoadSuperblock(disk, "folder").status().ToString(),
-              HasSubstr("format level 4, and this Weir knows only up to 3: use a newer release"));
+              HasSubstr("format level 5, and this Weir knows only up to 4: use a newer release"));
 }
 
 TEST(NodeFormats, ReadsTheGoldenDiskId) {
