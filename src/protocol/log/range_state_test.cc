@@ -216,7 +216,7 @@ TEST_F(RangeStateTest, APhaseNeedsItsLevelAndGoesToAChildWithoutWhatIsLoaded) {
   EXPECT_FALSE(Append(Kind{24}, secondary));
   ASSERT_TRUE(Append(Kind::kLevel, Level{kSecondaryLevel}));
   ASSERT_TRUE(Append(Kind{24}, secondary));
-  EXPECT_TRUE(state_.Serialize().ends_with(std::string("\x40\3\0\0\0"sv) + std::string(kSample)));
+  EXPECT_TRUE(state_.Serialize().ends_with(std::string("\x40\4\0\0\0"sv) + std::string(kSample)));
   ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
   EXPECT_EQ(RangeState::Parse(state_.Serialize())->secondary, secondary);
   EXPECT_EQ(RangeState::Parse(child_->Serialize())->secondary, Secondary{secondary.phase});
@@ -246,7 +246,7 @@ TEST_F(RangeStateTest, IntentsAndDeliveriesNeedTheirLevelAndFollowTheirKeys) {
   EXPECT_FALSE(Append(Kind{18}, Raw{open}));
   ASSERT_TRUE(Append(Kind::kLevel, Level{kTransactionsLevel}));
   ASSERT_TRUE(Append(Kind{18}, Raw{open + decide}));
-  EXPECT_TRUE(state_.Serialize().ends_with("\x08\3\0\0\0\1"s + intent + "\1" + delivery));
+  EXPECT_TRUE(state_.Serialize().ends_with("\x08\4\0\0\0\1"s + intent + "\1" + delivery));
   EXPECT_EQ(state_.retries.FloorOf(5), 40);
   EXPECT_EQ(state_.retries.Find(5, 42), std::nullopt);
   EXPECT_EQ(state_.retries.Find(6, 43), "");
