@@ -34,10 +34,13 @@ def last_point(folder: Path, *flags: str) -> float:
 class Backup:
     """One process, which may be started again."""
 
-    def __init__(self, cluster: Cluster, folder: Path, *flags: str, name: str = "backup") -> None:
+    def __init__(self, cluster: Cluster, folder: Path, *flags: str, name: str = "backup",
+                 by_etcd: bool = False) -> None:
         self.folder = folder
         self.log = cluster.dir / f"logs/{name}.log"
-        self._words = [str(WEIR), "backup", str(folder), f"--dir={cluster.dir}", *flags]
+        way = (f"--etcd-endpoints={cluster.node('etcd-0')['address']}" if by_etcd
+               else f"--dir={cluster.dir}")
+        self._words = [str(WEIR), "backup", str(folder), way, *flags]
         self._process: subprocess.Popen[bytes]
         self.log.write_text("")
 
@@ -65,6 +68,9 @@ class Backup:
 
     def interrupt(self) -> None:
         self._process.terminate()
+
+    def send_signal(self, number: int) -> None:
+        self._process.send_signal(number)
 
     def stop(self) -> int:
         self.interrupt()

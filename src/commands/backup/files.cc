@@ -213,7 +213,7 @@ absl::StatusOr<InputFile> InputFile::Open(const std::string& path, WorkerPool& w
   const bool opened = input.file_ && fstat(input.file_.get(), &facts) == 0;
   if (!opened || S_ISDIR(facts.st_mode)) {
     const int error_number = opened ? EISDIR : errno;
-    return io::ReadError(error_number, "cannot read " + input.name_);
+    return io::FileError(error_number, "cannot read " + input.name_);
   }
   if (isatty(input.file_.get()) == 1) {
     return absl::InvalidArgumentError(input.name_ + " is a terminal, not a dump");
@@ -234,7 +234,7 @@ DumpReader InputFile::ReaderAt(Mark mark) const {
       const ssize_t count =
           TEMP_FAILURE_RETRY(is_on_disk() ? pread(file_.get(), rest.data(), rest.size(), offset)
                                           : read(file_.get(), rest.data(), rest.size()));
-      if (count < 0) return io::ReadError(errno, "cannot read it");
+      if (count < 0) return io::FileError(errno, "cannot read it");
       if (count == 0) break;
       size += count;
       offset += count;

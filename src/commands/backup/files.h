@@ -54,7 +54,8 @@ class OutputFile {
   uint64_t writing_back_ = 0;
 };
 
-// A dump to read. "-" is standard input.
+// A dump to read. "-" is standard input. A read that fails is never DataLoss, which is only for
+// bytes that were read and are wrong.
 class InputFile {
  public:
   static absl::StatusOr<InputFile> Open(const std::string& path, WorkerPool& worker_pool,

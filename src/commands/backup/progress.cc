@@ -53,8 +53,7 @@ std::string DescribeRows(uint64_t keys, uint64_t bytes) {
 }
 
 std::string DescribeTime(uint64_t wall_time) {
-  return fmt::format("{:%F %T} UTC",
-                     fmt::gmtime(static_cast<std::time_t>(wall_time / 1'000'000'000)));
+  return fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(wall_time / 1'000'000'000)));
 }
 
 }  // namespace weir::backup

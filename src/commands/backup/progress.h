@@ -38,7 +38,7 @@ class Progress {
 
 // Such as "1,200 keys, 3.5 MiB".
 std::string DescribeRows(uint64_t keys, uint64_t bytes);
-// Such as "2027-01-05 17:30:02 UTC", from nanoseconds since 1970.
+// Such as "2027-01-05T17:30:02Z", from nanoseconds since 1970.
 std::string DescribeTime(uint64_t wall_time);
 
 }  // namespace weir::backup

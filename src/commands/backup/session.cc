@@ -30,6 +30,10 @@ absl::StatusOr<Target> Target::Find(const control::Access& access, Duration pati
   absl::StatusOr<control::ClusterStatus> status;
   for (Retries retries(target, worker_pool);;) {
     status = control::ReadStatus(access);
+    if (persists && absl::IsUnavailable(status.status())) {
+      WEIR_TRY(retries.OnFailure("read etcd", Code::kBusy, std::string(status.status().message())));
+      continue;
+    }
     WEIR_TRY(status.status());
     // Every connection is held to this id. While etcd is down, a local cluster's folder gives it.
     target.cluster_id = access.credentials.cluster->get();

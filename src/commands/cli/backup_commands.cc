@@ -41,6 +41,8 @@ absl::Status Run(BackupFlags& flags, Action action) {
   }
   flags.options.has_certificate = flags.cluster.has_certificate();
   std::signal(SIGXFSZ, SIG_IGN);
+  // These run as services, to which tools that rotate logs send it.
+  if (action == backup::BackUp || action == backup::Follow) std::signal(SIGHUP, SIG_IGN);
   backup::WorkerPool worker_pool(CatchInterrupts());
   const backup::Summary summary = flags.verify ? backup::Verify(flags.options, worker_pool)
                                                : RunOnCluster(flags, action, worker_pool);

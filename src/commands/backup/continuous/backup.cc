@@ -8,6 +8,7 @@
 #include "commands/backup/secondary/promotion_notice.h"
 #include "common/base/gauge.h"
 #include "common/base/hash.h"
+#include "common/base/units.h"
 #include "node/loops.h"
 #include "node/metrics.h"
 
@@ -113,6 +114,8 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   const absl::StatusOr<io::FileDescriptor> lock = Claim(folder, share);
   WEIR_TRY(lock.status());
   spdlog::info("backing up {} to {}", DescribeKeys(options.keys), folder.File(share).path);
+  if (options.keep > 0ns)
+    spdlog::info("--keep drops what no point of the last {} needs", FormatDuration(options.keep));
 
   Points points(folder, share, *target, workers);
   Recorder recorder(folder, *target, options, points, workers, *whole_until);

@@ -62,6 +62,7 @@ absl::Status Catalog::SkimShare(const std::string& name, UnixMs until) {
   WEIR_TRY(generations.status());
   until = std::min(until, progress->point);
   for (const UnixMs start : std::views::reverse(*generations)) {
+    if (start > progress->generation) continue;
     const auto base = folder_.Read<BaseRecord>(names::Base(names::Generation(name, start)));
     if (absl::IsNotFound(base.status()) || IsDamage(base.status())) continue;
     WEIR_TRY(base.status());
@@ -85,7 +86,9 @@ absl::Status Catalog::ListShare(const std::string& name, UnixMs until) {
     Share& share = shares_.back();
     const auto later = share.points.upper_bound(until);
     const UnixMs last = later == share.points.begin() ? 0 : std::prev(later)->first;
-    if (last != 0 && (are_all || last == std::min(until, share.reached))) {
+    const bool is_last = last != 0 && last == std::min(until, share.reached);
+    if (!is_last) WEIR_TRY(share.unread);
+    if (is_last || (last != 0 && are_all)) {
       share.reached = last;
       return absl::OkStatus();
     }
@@ -108,6 +111,10 @@ absl::Status Catalog::ReadShare(const std::string& name, UnixMs first_generation
     share.keys = progress->keys;
     share.reached = progress->point;
     share.recent_after = progress->recent_after;
+    is_version_1_ &= progress->is_version_1;
+  } else if (!absl::IsNotFound(progress.status())) {
+    share.damage = share.flaw;
+    if (IsFailedRead(progress.status())) share.unread = progress.status();
   }
   const auto generations = folder_.ListTimes(name, names::ParseGeneration);
   WEIR_TRY(generations.status());
@@ -153,6 +160,7 @@ absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
     if (base->whole_from != 0) share.bases[start] = *std::move(base);
   } else {
     share.flaw = std::string(base.status().message());
+    if (IsFailedRead(base.status())) share.unread.Update(base.status());
     // The record is a generation's first file, and may have come since it was looked for.
     const bool is_new = absl::IsNotFound(base.status()) &&
                         (std::ranges::binary_search(*entries, std::string(names::kBase)) ||
@@ -279,17 +287,28 @@ std::optional<UnixMs> Catalog::FindMistimed(const Bounds& keys, UnixMs time) con
   return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
 }
 
-absl::StatusOr<Catalog::Plan> Catalog::PlanRestore(const Bounds& keys, UnixMs until) const {
+absl::Status Catalog::CheckCovers(const Bounds& keys) const {
   if (shares_.empty()) {
     return absl::InvalidArgumentError(folder_.path() + " is a folder that holds no backup");
   }
   if (const auto gap = FirstGap(keys, [](const Share&) { return true; })) {
     const auto unread = std::ranges::find_if(shares_, [](const Share& one) { return !one.keys; });
-    return absl::DataLossError(
-        fmt::format("{} is incomplete, and whole at no time: it lacks the keys from {}{}",
-                    folder_.path(), Printable(*gap),
-                    unread == shares_.end() ? ". --start and --end restore a part of the keys"
-                                            : ": " + unread->flaw));
+    return absl::DataLossError(fmt::format(
+        "{} is incomplete, and whole at no time: it lacks the keys from {}{}", folder_.path(),
+        Printable(*gap), unread == shares_.end() ? "" : ": " + unread->flaw));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Catalog::Plan> Catalog::PlanRestore(const Bounds& keys, UnixMs until) const {
+  if (const absl::Status covers = CheckCovers(keys); !covers.ok()) {
+    const bool is_part = !shares_.empty() && std::ranges::all_of(shares_, [](const Share& one) {
+      return one.keys.has_value();
+    });
+    return absl::Status(
+        covers.code(),
+        fmt::format("{}{}", std::string(covers.message()),
+                    is_part ? ". --start and --end restore a part of the keys" : ""));
   }
   const std::optional<UnixMs> point = LastPoint(keys, until);
   if (!point) {
@@ -372,7 +391,20 @@ absl::Status Catalog::CheckOtherFiles(const Bounds& keys, const Plan& plan,
     }
     if (!share.doubt.empty()) doubt = absl::DataLossError(share.doubt);
   }
+  WEIR_TRY(CheckClusterFile());
   return doubt;
+}
+
+absl::Status Catalog::CheckClusterFile() const {
+  const absl::StatusOr<FolderId> id = folder_.ReadId();
+  if (id.ok() ? !HasOtherClusterThan(id->cluster) : absl::IsNotFound(id.status()) && is_version_1_)
+    return absl::OkStatus();
+  if (IsFailedRead(id.status())) return id.status();
+  return absl::DataLossError(fmt::format(
+      "{}. No secondary can use the folder without that file, which the backup writes anew if it "
+      "starts and finds none",
+      id.ok() ? folder_.File(names::kCluster).path + " names another cluster than the bases"
+              : std::string(id.status().message())));
 }
 
 // Whether no point can ever come between the two.
@@ -429,9 +461,29 @@ bool Catalog::HasOtherClusterThan(const std::string& cluster_id) const {
   return cluster_ids_.size() > cluster_ids_.count(cluster_id);
 }
 
-UnixMs Catalog::LastPointOf(const std::string& share) const {
+absl::StatusOr<UnixMs> Catalog::LastPointOf(const std::string& share) const {
   const auto found = std::ranges::find(shares_, share, &Share::name);
-  return found == shares_.end() || found->points.empty() ? 0 : found->points.rbegin()->first;
+  if (found == shares_.end()) return 0;
+  const UnixMs last = found->points.empty() ? 0 : found->points.rbegin()->first;
+  if (last < found->reached) WEIR_TRY(found->unread);
+  return last;
+}
+
+UnixMs Catalog::Reached() const {
+  UnixMs reached = 0;
+  for (const Share& share : shares_) reached = std::max(reached, share.reached);
+  return reached;
+}
+
+std::optional<std::string> Catalog::FlawAfter(UnixMs point) const {
+  if (const absl::Status covers = CheckCovers({}); !covers.ok())
+    return std::string(covers.message());
+  // A share that has no whole base may still lead a secondary on, so it counts here.
+  const bool may_go_on = !FirstGap(
+      {}, [point](const Share& share) { return share.reached > point || !share.has_progress; });
+  if (!may_go_on && (Reached() <= point || !LacksLaterPoint(point, kEndOfTime)))
+    return std::nullopt;
+  return WhyNoPointAfter(point);
 }
 
 Catalog::Needs Catalog::NeedsOf(const Bounds& share, UnixMs time) const {

@@ -41,7 +41,8 @@ class Catalog {
   // point.
   static absl::StatusOr<Reach> FindReach(const Folder& folder, const Bounds& keys, UnixMs point,
                                          bool lists = false);
-  // The last up to `point` for which that share has all files, or 0.
+  // The last up to `point` for which that share has all files, or 0. It fails if a failed read may
+  // hide a later one.
   static absl::StatusOr<UnixMs> ListLastPoint(const Folder& folder, const std::string& share,
                                               UnixMs point);
 
@@ -61,8 +62,14 @@ class Catalog {
   void Exclude(const std::string& path, const absl::Status& flaw);
 
   bool HasOtherClusterThan(const std::string& cluster_id) const;
-  // Of that share alone, or 0.
-  UnixMs LastPointOf(const std::string& share) const;
+  // Of that share alone, or 0. It fails if a failed read may hide a later one.
+  absl::StatusOr<UnixMs> LastPointOf(const std::string& share) const;
+  // The latest point that any share shows a sign of, or 0.
+  UnixMs Reached() const;
+  // Fails if no share is meant to hold some of these keys.
+  absl::Status CheckCovers(const Bounds& keys) const;
+  // Why a later point of all keys than this one is not whole, if there should be one.
+  std::optional<std::string> FlawAfter(UnixMs point) const;
   // For the last point up to that time. Nothing if there is none.
   Needs NeedsOf(const Bounds& share, UnixMs time) const;
 
@@ -86,6 +93,7 @@ class Catalog {
     std::map<UnixMs, UnixMs> points;    // Each with the latest generation that leads to it.
     UnixMs first_point = kEndOfTime;    // Before any file was excluded.
     std::string damage;                 // The last flaw that a running backup cannot have caused.
+    absl::Status unread;                // The first read of one of its records that failed.
     std::string doubt;                  // The last gap that may be such a flaw, or the feed's.
 
     void FindPoints();
@@ -100,6 +108,7 @@ class Catalog {
   absl::Status ListShare(const std::string& name, UnixMs until);
   absl::Status ReadShares(absl::FunctionRef<absl::Status(const std::string&)> read);
   absl::Status ReadGeneration(Share& share, UnixMs start);
+  absl::Status CheckClusterFile() const;
   void ExpectChanges(Share& share, UnixMs until) const;
   // The first of these keys that no share holds which `counts`.
   std::optional<std::string> FirstGap(const Bounds& keys,
@@ -114,6 +123,7 @@ class Catalog {
 
   Folder folder_;
   std::set<std::string> cluster_ids_;
+  bool is_version_1_ = true;   // Of all shares.
   std::vector<Share> shares_;  // By their first keys.
 };
 

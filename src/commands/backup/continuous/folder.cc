@@ -48,8 +48,10 @@ io::FileDescriptor ReadLock(const std::filesystem::path& path, int flags) {
   return io::FileDescriptor();
 }
 
-bool HasLock(const std::filesystem::path& path) {
+// Nothing if the file is there, but cannot be opened. A file system without locks has none.
+std::optional<bool> HasLock(const std::filesystem::path& path) {
   const io::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno != ENOENT) return std::nullopt;
   struct flock lock = {.l_type = F_WRLCK};
   return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
@@ -250,12 +252,14 @@ absl::Status Folder::WriteBytes(const std::string& name, const std::string& plac
   return (*file)->Commit();
 }
 
-absl::StatusOr<std::string> Folder::ReadBytes(const std::string& name) const {
+absl::StatusOr<std::string> Folder::ReadBytes(const std::string& name, uint64_t* time) const {
   const absl::StatusOr<InputFile> file =
       InputFile::Open(path_ / name, *worker_pool_, File(name).role);
   WEIR_TRY(file.status());
   DumpReader reader = file->ReaderAt({});
-  WEIR_TRY(file->Blame(reader.Start().status()));
+  const absl::StatusOr<uint64_t> begun = reader.Start();
+  WEIR_TRY(file->Blame(begun.status()));
+  if (time != nullptr) *time = *begun;
   std::string bytes;
   for (Block block;; bytes += block.body.view()) {
     const absl::StatusOr<bool> more = reader.Next(block);
@@ -263,6 +267,16 @@ absl::StatusOr<std::string> Folder::ReadBytes(const std::string& name) const {
     if (!*more) return bytes;
     WEIR_TRY(file->Blame(Decompress(block)));
   }
+}
+
+// Every release writes that file once, and its header differs from folder to folder.
+absl::StatusOr<FolderId> Folder::ReadId() const {
+  uint64_t time = 0;
+  const absl::StatusOr<std::string> bytes = ReadBytes(names::kCluster, &time);
+  WEIR_TRY(bytes.status());
+  FolderId id{.folder = Hash(*bytes + Encoded(time))};
+  if (Decode(*bytes, id.cluster)) return id;
+  return absl::DataLossError(File(names::kCluster).path + " is malformed");
 }
 
 absl::StatusOr<io::FileDescriptor> Folder::Lock(const std::string& share) const {
@@ -274,7 +288,9 @@ absl::StatusOr<io::FileDescriptor> Folder::Lock(const std::string& share) const 
   return absl::FailedPreconditionError("another backup is writing these keys to " + path_.string());
 }
 
-bool Folder::IsLocked(const std::string& share) const { return HasLock(path_ / share / "lock"); }
+bool Folder::IsLocked(const std::string& share) const {
+  return HasLock(path_ / share / "lock").value_or(true);
+}
 
 absl::StatusOr<bool> Folder::AnyShareRuns(const std::string& but) const {
   const auto entries = List("");
@@ -288,12 +304,14 @@ io::FileDescriptor Folder::HoldForRestore() const {
   return ReadLock(path_ / names::kCluster, O_RDONLY);
 }
 
-bool Folder::IsHeldForRestore() const { return HasLock(path_ / names::kCluster); }
+bool Folder::IsHeldForRestore() const { return HasLock(path_ / names::kCluster).value_or(true); }
 
 io::FileDescriptor Folder::AnnounceLastPoint() const {
   return ReadLock(path_ / names::kPoints / "lock", O_RDONLY | O_CREAT);
 }
 
-bool Folder::IsLastPointAnnounced() const { return HasLock(path_ / names::kPoints / "lock"); }
+bool Folder::IsLastPointAnnounced() const {
+  return HasLock(path_ / names::kPoints / "lock").value_or(true);
+}
 
 }  // namespace weir::backup

@@ -24,6 +24,19 @@ inline bool IsDamage(const absl::Status& status) {
   return absl::IsDataLoss(status) || absl::IsInvalidArgument(status);
 }
 
+// A read that failed says nothing about the file, which may be whole at the next try.
+inline bool IsFailedRead(const absl::Status& status) {
+  return !status.ok() && !absl::IsNotFound(status) && !IsDamage(status);
+}
+
+// Tells a folder from all others, but not from its copies.
+struct FolderId {
+  std::string cluster;  // Whose backup it is.
+  uint64_t folder = 0;
+
+  bool operator==(const FolderId&) const = default;
+};
+
 // How far the process that backs up one interval has come.
 struct ShareRecord {
   Bounds keys;
@@ -32,13 +45,16 @@ struct ShareRecord {
   std::string cursor;         // Of that point.
   uint64_t changes_size = 0;  // Of the generation's rows.
   // The process has seen the points after this appear within Catalog::kLossMax before `point`.
-  UnixMs recent_after = 0;  // Not in version 1.
+  UnixMs recent_after = 0;    // Not in version 1.
+  bool is_version_1 = false;  // As it was read.
 
   void PutTo(Writer& out) const {
     out(keys, generation, point, cursor, changes_size, recent_after);
   }
   [[nodiscard]] bool GetFrom(Reader& in) {
-    return in(keys, generation, point, cursor, changes_size) && (in.done() || in(recent_after));
+    if (!in(keys, generation, point, cursor, changes_size)) return false;
+    is_version_1 = in.done();
+    return is_version_1 || in(recent_after);
   }
 };
 
@@ -159,8 +175,11 @@ class Folder {
     return absl::DataLossError(File(name).path + " is malformed");
   }
 
+  absl::StatusOr<FolderId> ReadId() const;
+
   // The lock lasts as long as the descriptor.
   absl::StatusOr<io::FileDescriptor> Lock(const std::string& share) const;
+  // These and the two below take a lock that cannot be looked at for held.
   bool IsLocked(const std::string& share) const;
   absl::StatusOr<bool> AnyShareRuns(const std::string& but = "") const;
   // Nothing is dropped while the descriptor lasts. It is empty where no backup can be running.
@@ -177,7 +196,8 @@ class Folder {
                                                     std::optional<UnixMs> stamp) const;
   absl::Status WriteBytes(const std::string& name, const std::string& place,
                           std::string_view bytes) const;
-  absl::StatusOr<std::string> ReadBytes(const std::string& name) const;
+  // `time` gets that of the header, in nanoseconds.
+  absl::StatusOr<std::string> ReadBytes(const std::string& name, uint64_t* time = nullptr) const;
 
   std::filesystem::path path_;
   WorkerPool* worker_pool_;

@@ -196,6 +196,7 @@ TEST_F(BackupPoints, AnOlderBaseStandsInForOneThatIsUnfinishedOrDamaged) {
 }
 
 TEST_F(BackupPoints, VerifyingReadsTheFilesOfAll) {
+  AddClusterFile();
   const auto verify = [this](std::optional<UnixMs> until = {}) {
     return std::string(
         Verify({.path = folder().path(), .until = until}, worker_pool()).status().message());
@@ -213,6 +214,43 @@ TEST_F(BackupPoints, VerifyingReadsTheFilesOfAll) {
     std::filesystem::remove(Path(name));
     EXPECT_THAT(verify(), HasSubstr("can still be restored"));
   }
+}
+
+TEST_F(BackupPoints, VerifyingReadsTheRecordsThatOnlyASecondaryNeeds) {
+  const auto verify = [this] {
+    return std::string(Verify({.path = folder().path()}, worker_pool()).status().message());
+  };
+  for (const std::string& name :
+       {std::string(names::kCluster), names::Progress(names::Share(kLow))}) {
+    AddClusterFile();
+    AddGeneration(kLow, 1, 3);
+    AddGeneration(kHigh, 1, 3);
+    EXPECT_EQ(verify(), "");
+    std::fstream(Path(name)).seekp(41).put('?');
+    EXPECT_THAT(verify(), HasSubstr(name));
+  }
+  AddGeneration(kLow, 1, 3);
+  std::filesystem::remove(Path(names::kCluster));
+  EXPECT_THAT(verify(), HasSubstr("writes anew"));
+}
+
+TEST_F(BackupPoints, ARecordThatCannotBeReadIsNotTakenForALostOne) {
+  AddGeneration({}, 1, 3);
+  const std::string share = names::Share({});
+  MakeUnreadable(names::Base(names::Generation(share, 1000)));
+  EXPECT_TRUE(IsFailedRead(Catalog::ListLastPoint(folder(), share, 3000).status()));
+  EXPECT_TRUE(IsFailedRead(Catalog::Read(folder())->LastPointOf(share).status()));
+  // It hides nothing once a later base is finished.
+  AddGeneration({}, 3, 5, /*finished=*/true, /*follows=*/3);
+  EXPECT_EQ(Catalog::ListLastPoint(folder(), share, 5000).value(), 5000);
+  EXPECT_EQ(Catalog::Read(folder())->LastPointOf(share).value(), 5000);
+  EXPECT_EQ(Outcome(), "5");
+}
+
+TEST_F(BackupPoints, AGenerationThatWasNeverRecordedHoldsNoneBack) {
+  AddGeneration({}, 1, 5);
+  AddBase({}, 3500, {}, /*whole_from=*/0, /*follows=*/3000);
+  EXPECT_EQ(Catalog::FindReach(folder(), {}, 5000)->point, 5000);
 }
 
 TEST_F(BackupPoints, NoneLiesInAGapOfTheFeed) {
@@ -307,7 +345,7 @@ TEST_F(BackupPoints, AListingReachesOnlyAsFarAsTheFiles) {
 TEST_F(BackupPoints, NoneIsDroppedDuringARestore) {
   AddGeneration({}, 1, 3);
   AddGeneration({}, 3, 5);
-  ASSERT_TRUE(folder().Write(names::kCluster, std::string("cluster")).ok());
+  AddClusterFile();
   Retention retention(folder(), {}, worker_pool());
   {
     const io::FileDescriptor hold = folder().HoldForRestore();
@@ -347,7 +385,7 @@ TEST_F(BackupPoints, OnlyAResumedRestoreBeginsItsDayAnew) {
   for (const bool is_resumed : {true, false}) {
     AddGeneration({}, 1, 3);
     AddGeneration({}, 3, 5);
-    ASSERT_TRUE(folder().Write(names::kCluster, std::string("cluster")).ok());
+    AddClusterFile();
     const std::string mark = names::Resume("new", {}, 2000);
     ASSERT_TRUE(folder().Touch(mark).ok());
     std::filesystem::last_write_time(Path(mark), std::filesystem::last_write_time(Path(mark)) - 1h);
@@ -395,6 +433,7 @@ TEST_F(BackupPoints, NoneIsDroppedForABaseThatCannotBeRead) {
 }
 
 TEST_F(BackupPoints, VerifyingTellsMissingFilesFromAGapOfTheFeed) {
+  AddClusterFile();
   AddGeneration({}, 1, 3);
   AddGeneration({}, 3, 5, /*finished=*/true, /*follows=*/3);
   AddGeneration({}, 7, 9, /*finished=*/true, /*follows=*/5);
@@ -414,6 +453,7 @@ TEST_F(BackupPoints, VerifyingTellsMissingFilesFromAGapOfTheFeed) {
 }
 
 TEST_F(BackupPoints, AGapBeforeABaseOfVersion1CannotBeVerified) {
+  AddClusterFile();
   AddGeneration({}, 1, 3);
   AddGeneration({}, 3, 5, /*finished=*/true, /*follows=*/0);
   const auto verify = [this] { return Verify({.path = folder().path()}, worker_pool()).status(); };
@@ -440,6 +480,19 @@ TEST_F(BackupPoints, AnIntervalMayBeFarBehindAlthoughTheTimesAreClose) {
   ASSERT_TRUE(folder().Write(name, progress).ok());
   EXPECT_THAT(Outcome(), WholeUpTo(4));
   EXPECT_EQ(Outcome(4000), "4");
+}
+
+TEST(BackupFolder, HasAnIdOfItsOwn) {
+  TestFolder one;
+  TestFolder other;
+  one.AddClusterFile();
+  other.AddClusterFile();
+  const FolderId id = one.folder().ReadId().value();
+  EXPECT_EQ(id.cluster, "cluster");
+  EXPECT_NE(id.folder, other.folder().ReadId()->folder);
+  std::filesystem::copy(one.folder().File(names::kCluster).path, other.folder().path(),
+                        std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(id, other.folder().ReadId().value());
 }
 
 TEST(BackupFolder, OnlyOneWriterCreatesAPoint) {

@@ -69,11 +69,20 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
     const bool is_whole = base.whole_from != 0 && record_.point >= base.whole_from;
     if (is_whole) WEIR_TRY(NoteWhole());
     const absl::StatusOr<bool> has_lost = HasLostFiles();
-    WEIR_TRY(has_lost.status());
-    if (*has_lost) spdlog::warn("files have gone, so the latest points wait for a new base");
-    if (is_whole && *has_lost) {
-      WEIR_TRY(StartAnew("some of the folder's files are missing"));
-      continue;
+    if (!has_lost.ok()) {
+      // The file may be whole or not. A base that leaves no gap serves in either case.
+      const std::string why(has_lost.status().message());
+      spdlog::warn("cannot check the folder's files: {}", why);
+      if (is_whole && !is_stopping()) {
+        WEIR_TRY(StartGeneration({record_.point, record_.cursor}, why));
+        continue;
+      }
+    } else if (*has_lost) {
+      spdlog::warn("files have gone, so the latest points wait for a new base");
+      if (is_whole) {
+        WEIR_TRY(StartAnew("some of the folder's files are missing"));
+        continue;
+      }
     }
     if (is_whole && !is_stopping()) WEIR_TRY(RenewBaseIfDue(base));
     // Asked first, as one may save the point and end at any moment.
@@ -102,6 +111,7 @@ absl::Status Recorder::Resume() {
   absl::StatusOr<BaseRecord> base = BaseRecord{};
   if (record.ok()) {
     record_ = *record;
+    WEIR_TRY(RemoveUnrecordedGenerations());
     base = folder_.Read<BaseRecord>(names::Base(Generation()));
   }
   const absl::Status flaw = record.ok() ? base.status() : record.status();
@@ -114,6 +124,24 @@ absl::Status Recorder::Resume() {
   spdlog::info("carrying on from {}", FormatTime(record_.point));
   WEIR_TRY(CopyBase(*std::move(base)));
   return points_.Take().status();
+}
+
+// A process may have ended between a generation's first record and the progress that names it.
+absl::Status Recorder::RemoveUnrecordedGenerations() {
+  const auto generations = folder_.ListTimes(share_, names::ParseGeneration);
+  WEIR_TRY(generations.status());
+  for (const UnixMs start : *generations) {
+    if (start <= record_.generation) continue;
+    const std::string generation = names::Generation(share_, start);
+    const auto changes = folder_.List(generation);
+    WEIR_TRY(changes.status());
+    if (std::ranges::none_of(*changes, [](const std::string& name) {
+          return names::ParseChanges(name).has_value();
+        })) {
+      WEIR_TRY(folder_.Remove(generation));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Recorder::StartAnew(std::string_view reason) {
@@ -191,8 +219,8 @@ absl::StatusOr<bool> Recorder::HasLostFiles() {
   const Instant began = Now();
   if (began < next_listing_) return false;
   const absl::StatusOr<UnixMs> last = Catalog::ListLastPoint(folder_, share_, whole_until_);
-  WEIR_TRY(last.status());
   next_listing_ = began + std::max(Points::kPeriod, kRestPerListing * (Now() - began));
+  WEIR_TRY(last.status());
   return std::exchange(whole_until_, *last) != *last;
 }
 

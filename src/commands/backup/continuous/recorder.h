@@ -41,6 +41,7 @@ class Recorder {
   absl::Status SaveProgress(const Point& point);
   absl::Status NoteWhole();
   absl::StatusOr<bool> HasLostFiles();
+  absl::Status RemoveUnrecordedGenerations();
   void NoteReach();
   absl::Status AdvanceTo(const Point& point);
   absl::StatusOr<bool> SaveChanges(const Point& point);

@@ -20,6 +20,14 @@ class TestFolder {
   const Folder& folder() const { return folder_; }
   WorkerPool& worker_pool() { return worker_pool_; }
 
+  void AddClusterFile() { WEIR_CHECK(folder_.Write(names::kCluster, std::string("cluster")).ok()); }
+
+  // Each read of it fails with EIO, since no process has memory at the address 0.
+  void MakeUnreadable(const std::string& name) {
+    std::filesystem::remove(folder_.File(name).path);
+    std::filesystem::create_symlink("/proc/self/mem", folder_.File(name).path);
+  }
+
   // A file for each page.
   void AddBase(const Bounds& keys, UnixMs start, const std::vector<Rows>& pages, UnixMs whole_from,
                UnixMs follows = 0) {

@@ -1,0 +1,40 @@
+"""A backup outlasts trouble that passes, and leaves no gap for it."""
+
+import signal
+
+import pytest
+
+from continuous import Backup, last_point
+from waiting import wait_until
+
+pytestmark = pytest.mark.long_lease
+
+
+def test_a_read_that_fails_leaves_no_gap(cluster, tmp_path):
+    folder = tmp_path / "backup"
+    with Backup(cluster, folder).running() as backup:
+        backup.next_point()
+        base, = folder.glob("keys-*/*/base")
+        kept, link = tmp_path / "kept", tmp_path / "link"
+        kept.hardlink_to(base)
+        # No process has memory at the address 0, so each read gives EIO.
+        link.symlink_to("/proc/self/mem")
+        link.rename(base)
+        wait_until(lambda: len(backup.said("starting a new base")) == 2)
+        kept.rename(base)
+        point = backup.next_point()
+    # The first base alone leads to the later points.
+    first, second = sorted(folder.glob("keys-*/*/base"))
+    second.unlink()
+    assert first == base and last_point(folder, "--until=2100-01-01T00:00:00Z") >= point
+
+
+def test_it_waits_for_etcd_and_ignores_sighup(cluster, tmp_path):
+    backup = Backup(cluster, tmp_path / "backup", "--keep=1M", by_etcd=True)
+    cluster.kill("etcd-0")
+    with backup.running():
+        wait_until(lambda: backup.said("could not read etcd"))
+        backup.send_signal(signal.SIGHUP)
+        cluster.start("etcd-0")
+        backup.next_point()
+        assert backup.said("no point of the last 1 ?min")
