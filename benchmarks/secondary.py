@@ -101,7 +101,8 @@ def run_until_promoted(flags: argparse.Namespace, folder: Path, secondary: Clust
         follow(flags, backup, secondary)
         backup.kill()
         with stage("The promotion", folder):
-            point = time_after("at the point", secondary.run("promote", folder).stderr)
+            said = secondary.run("promote", folder, "--without-primary").stderr
+            point = time_after("at the point", said)
     if result["wrong"]:
         raise RuntimeError(f"the load failed: {result['wrong_examples']}")
     print("The primary took {rate:,.0f} writes/s: worst {worst_ms:.0f} ms, {refused} refused"

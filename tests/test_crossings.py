@@ -331,7 +331,7 @@ def test_replies_the_feed_and_a_secondary_agree(tmp_path, seed):
             rows = everything(primary.patient())
         assert differences(fed, rows) == []
         backup.next_point()
-        secondary.run("promote", backup.folder)
+        secondary.run("promote", backup.folder, "--without-primary")
         assert differences(everything(secondary.patient()), rows) == []
     counts = sum((client.counts for client in clients), counts)
     print(dict(counts))

@@ -67,6 +67,14 @@ def following_of(backup, cluster, *flags):
     return Following(cluster, backup.folder, *flags)
 
 
+def switch_secret(folder, text="shared by both clusters"):
+    """The flag for a backup and for a promotion."""
+    path = folder / text.replace(" ", "-")
+    path.touch(0o600)
+    path.write_text(text)
+    return f"--switch-secret-file={path}"
+
+
 def shown_point(cluster):
     return cluster.status().get("secondary", {}).get("point") or 0
 
@@ -81,11 +89,12 @@ def assert_read_only(client, key="stray"):
         client.set(key, 1)
 
 
-def test_a_planned_switch_loses_nothing_and_is_reversed(primary, secondary, tmp_path):
+def test_a_switch_by_hand_loses_nothing_and_is_reversed(primary, secondary, tmp_path):
     first, second, far = primary.patient(), secondary.patient(), 4_000_000_000_000
     there, back = tmp_path / "there", tmp_path / "back"
     write(first, filler(1))
-    backup = Backup(primary, there)
+    secret = switch_secret(tmp_path)
+    backup = Backup(primary, there, secret)
     with backup.running(), following_of(backup, secondary) as following:
         catch_up(secondary)
         assert "secondary of the cluster" in secondary.run("status").stdout
@@ -115,19 +124,20 @@ def test_a_planned_switch_loses_nothing_and_is_reversed(primary, secondary, tmp_
         assert backup.stop() == 0
         last = time_after("up to", backup.log.read_text())
         assert "--as-is" in refusal(secondary.run("promote", check=False))
+        promote = ["promote", there, secret, "--without-primary", "--at-least"]
         assert "before --at-least" in refusal(
-            secondary.run("promote", there, "--at-least", rfc3339(last + 1), check=False))
-        said = secondary.run("promote", there, "--at-least", rfc3339(last)).stderr
+            secondary.run(*promote, rfc3339(last + 1), check=False))
+        said = secondary.run(*promote, rfc3339(last)).stderr
         assert time_after("at the point", said) == last and following.process.wait(60) == 0
         assert "may still take writes" in said and "does not run" in said
         assert "before --at-least" in refusal(
-            secondary.run("promote", there, "--at-least", rfc3339(last + 1), check=False))
+            secondary.run(*promote, rfc3339(last + 1), check=False))
     assert not differences(everything(second), everything(first))
     assert "promoted" in refusal(secondary.run("restore", there, "--follow", check=False))
 
     second.delete("last")
     write(second, {b"a/filler/001": b"again", b"only/here": b"1"})
-    with Backup(secondary, back).running() as backup:
+    with Backup(secondary, back, secret).running() as backup:
         wait_until(lambda: backup.said("backing up"))
         assert "--to-follow" in refusal(primary.run("restore", back, "--follow", check=False))
         assert "own backup" in refusal(primary.run("demote", "--to-follow", there, check=False))
@@ -135,12 +145,13 @@ def test_a_planned_switch_loses_nothing_and_is_reversed(primary, secondary, tmp_
         with Following(primary, back):
             catch_up(primary)
             assert total(primary, "weir_secondary_rows_total") == 3
-            secondary.run("demote")
-    primary.run("promote", back)
+        primary.run("promote", back, secret)
+        assert_read_only(second)
     assert not differences(everything(first), everything(second))
     # Processes that are still started for the first direction.
-    with Backup(primary, there).running():
-        wait_until(lambda: not (there / "promoted").exists())
+    assert (there / "notice").exists()
+    with Backup(primary, there, secret).running():
+        wait_until(lambda: not (there / "notice").exists())
     assert first.set("writable", 1) and not primary.status()["read_only"]
     assert "not empty" in refusal(secondary.run("restore", there, "--follow", check=False))
 
@@ -149,7 +160,8 @@ def test_a_restore_that_was_paused_amid_a_load_writes_nothing_after_a_promotion(
         primary, secondary, tmp_path):
     folder, client = tmp_path / "backup", secondary.patient()
     write(primary.patient(), filler(1))
-    with Backup(primary, folder).running() as backup:
+    secret = switch_secret(tmp_path)
+    with Backup(primary, folder, secret).running() as backup:
         backup.next_point()
     with Following(secondary, folder, "--rate=1MB", "--jobs=1") as following:
         wait_until(lambda: total(secondary, "weir_secondary_rows_total") > 0)
@@ -157,14 +169,17 @@ def test_a_restore_that_was_paused_amid_a_load_writes_nothing_after_a_promotion(
         with pytest.raises(redis.ResponseError, match="BUSY.*no whole point"):
             secondary.redis().get("a/filler/000")
         assert "no whole point" in refusal(secondary.run("promote", "--as-is", check=False))
-        secondary.run("promote", folder)
+        assert "give --without-primary" in refusal(
+            secondary.run("promote", folder, secret, check=False))
+        secondary.run("promote", folder, secret, "--without-primary")
         assert not differences(everything(client), filler(1))
         with backup.running():
-            wait_until(lambda: "has been demoted" in secondary.run("promote", folder).stderr)
+            wait_until(lambda: backup.said("is now read-only"))
             assert_read_only(primary.patient())
-            # It heeds a promotion only once.
-            primary.run("promote")
-            secondary.run("promote", folder)
+        # It heeds a promotion only once.
+        primary.run("promote")
+        with backup.running():
+            wait_until(lambda: backup.said("dropping the notice"))
         assert primary.patient().set("again", 1)
         rows = {key: b"own" for key in filler(1)}
         write(client, rows)
@@ -205,7 +220,11 @@ def test_a_half_loaded_point_with_a_damaged_file_is_undone(primary, secondary, t
         spoilt, = (path for path in folder.glob("*/*/changes-*")
                    if b"\1z\5later" in path.read_bytes())
         spoilt.write_bytes(spoilt.read_bytes().replace(b"later", b"wrong"))
-        assert spoilt.name in secondary.run("promote", folder).stderr
+        said = refusal(secondary.run("promote", folder, "--without-primary", check=False))
+        assert spoilt.name in said
+        assert_read_only(secondary.patient())
+        secondary.run("promote", folder, "--without-primary", "--accept-loss-after",
+                      rfc3339(time_after("--accept-loss-after", said)))
     assert everything(secondary.patient()) == rows
 
 
@@ -279,7 +298,7 @@ def test_it_stays_a_secondary_although_no_copy_of_any_key_is_left(primary, secon
         secondary.kill(name)
     secondary.up()
     assert_hidden(secondary, "z")
-    secondary.run("promote", backup.folder)
+    secondary.run("promote", backup.folder, "--without-primary")
     assert everything(secondary.patient()) == {b"z": b"precious"}
 
 
@@ -295,7 +314,7 @@ def test_a_recovery_amid_a_shared_load_is_mended(primary, new_cluster, tmp_path)
         assert_hidden(secondary, "z")
         with following_of(backup, secondary, "--end=m"):
             wait_until(lambda: shown_point(secondary))
-            secondary.run("promote", backup.folder)
+            secondary.run("promote", backup.folder, "--without-primary")
     assert everything(secondary.patient()) == rows
 
 
@@ -431,7 +450,8 @@ def test_reads_show_whole_points_through_faults(primary, secondary, tmp_path):
             first.start()
             catch_up(secondary)
             wait_until(lambda: len(seen) > before or any(job.done() for job in running))
-        promoted = time_after("at the point", secondary.run("promote", folder).stderr)
+        said = secondary.run("promote", folder, "--without-primary").stderr
+        promoted = time_after("at the point", said)
         assert first.process.wait(60) == 0 and second.process.wait(60) == 0
     assert len(seen) >= 3
     with managed_cluster(tmp_path / "restored") as restored:

@@ -7,6 +7,13 @@ namespace weir::backup {
 
 inline constexpr uint64_t kDumpRatePerMemoryNode = 32 * kMiB;
 
+struct PromotionFlags {
+  bool as_is = false;
+  bool without_primary = false;
+  UnixMs at_least = 0;
+  uint64_t accept_loss_after = 0;  // A point's number.
+};
+
 struct Options {
   std::string path;
   // Bytes of rows a second; 0 is no limit. By default a restore has none.
@@ -20,8 +27,8 @@ struct Options {
   std::optional<UnixMs> until;
 
   // For a promotion.
-  UnixMs at_least = 0;
-  bool as_is = false;
+  PromotionFlags promotion;
+  io::Secret switch_secret;  // Also for a continuous backup.
 
   // For a continuous backup.
   Duration base_period = 24h;

@@ -17,6 +17,7 @@ struct BackupFlags {
   backup::Options options;
   bool verify = false;
   bool follow = false;
+  std::string switch_secret_file;
 };
 
 using Action = decltype(&backup::Dump);
@@ -39,6 +40,9 @@ absl::Status Run(BackupFlags& flags, Action action) {
   if (std::max(keys.start.size(), keys.end.size()) > kKeySizeMax) {
     return absl::InvalidArgumentError("--start and --end are limited to 4 KiB");
   }
+  const auto switch_secret = io::Secret::Read("--switch-secret-file", flags.switch_secret_file);
+  WEIR_TRY(switch_secret.status());
+  flags.options.switch_secret = *switch_secret;
   flags.options.has_certificate = flags.cluster.has_certificate();
   std::signal(SIGXFSZ, SIG_IGN);
   // These run as services, to which tools that rotate logs send it.
@@ -76,6 +80,19 @@ void AddIntervalFlags(CLI::App& command, Bounds& keys) {
   command.add_option("--end", keys.end, "Only the keys before this one")->type_name("KEY");
 }
 
+void AddSwitchSecretFlag(CLI::App& command, BackupFlags& flags, const char* help) {
+  command.add_option("--switch-secret-file", flags.switch_secret_file, help)
+      ->type_name("FILE")
+      ->group("Security");
+}
+
+CLI::Option* AddTimeFlag(CLI::App& command, const char* name, UnixMs& time, const char* help) {
+  const auto set = [name, &time](std::string_view text) {
+    time = FlagValue(name, backup::ParseTime(text));
+  };
+  return command.add_option_function<std::string>(name, set, help)->type_name("DATETIME");
+}
+
 void AddContinuousBackup(CLI::App& app, const std::shared_ptr<BackupFlags>& flags) {
   backup::Options& options = flags->options;
   CLI::App& command =
@@ -89,6 +106,7 @@ void AddContinuousBackup(CLI::App& app, const std::shared_ptr<BackupFlags>& flag
                   "Copy all keys anew at least this often");
   command.add_option("--metrics", options.metrics, "Where to serve /metrics; by default, nowhere")
       ->type_name("HOST:PORT");
+  AddSwitchSecretFlag(command, *flags, "Demote the cluster for a `weir promote` with this secret");
   OnRun(command, [flags] { return Run(*flags, backup::BackUp); });
 }
 
@@ -96,18 +114,26 @@ void AddSwitchCommands(CLI::App& app, const std::shared_ptr<BackupFlags>& flags)
   backup::Options& options = flags->options;
   CLI::App& promote =
       *app.add_subcommand("promote", "Make a secondary writable, at its backup's last whole point");
+  // An unset variable in a script must not pass for no folder.
+  const auto is_named = [](const std::string& path) { return path.empty() ? "it is empty" : ""; };
   CLI::Option* folder =
-      promote.add_option("FOLDER", options.path, "The backup that the cluster follows");
+      promote.add_option("FOLDER", options.path, "The backup that the cluster follows")
+          ->check(is_named);
   flags->cluster.AddTo(promote);
   AddPatienceFlag(promote, *flags);
-  const auto set_least = [flags](std::string_view text) {
-    flags->options.at_least = FlagValue("--at-least", backup::ParseTime(text));
-  };
+  backup::PromotionFlags& promotion = options.promotion;
+  AddSwitchSecretFlag(promote, *flags, "The secret with which the old primary's backup runs");
   promote
-      .add_option_function<std::string>("--at-least", set_least,
-                                        "Refuse to end at a point before this RFC 3339 time")
-      ->type_name("DATETIME");
-  promote.add_flag("--as-is", options.as_is, "End at the point that it shows, without the folder")
+      .add_flag("--without-primary", promotion.without_primary,
+                "Go on if the old primary cannot be stopped, and lose what its backup lacks")
+      ->needs(folder);
+  AddTimeFlag(promote, "--accept-loss-after", promotion.accept_loss_after,
+              "Go on if the folder's points after this one are not whole")
+      ->needs(folder);
+  AddTimeFlag(promote, "--at-least", promotion.at_least,
+              "Refuse to end at a point before this RFC 3339 time");
+  promote
+      .add_flag("--as-is", promotion.as_is, "End at the point that it shows, without the folder")
       ->excludes(folder);
   OnRun(promote, [flags] { return Run(*flags, backup::Promote); });
 
@@ -117,7 +143,8 @@ void AddSwitchCommands(CLI::App& app, const std::shared_ptr<BackupFlags>& flags)
   demote
       .add_option("--to-follow", options.path,
                   "Also give up all its keys, so that it can follow this backup of another cluster")
-      ->type_name("FOLDER");
+      ->type_name("FOLDER")
+      ->check(is_named);
   OnRun(demote, [flags] { return Run(*flags, backup::Demote); });
 }
 

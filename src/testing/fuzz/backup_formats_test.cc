@@ -69,7 +69,7 @@ TEST_F(BackupFormats, ReadsTheGoldenFolder) {
   EXPECT_THAT(folder().Read<backup::Point>(names::PointAfter(2000)).value(),
               FieldsAre(3000, "cursor", std::nullopt));
   EXPECT_THAT(folder().Read<backup::ShareRecord>(names::Progress(names::Share({}))).value(),
-              FieldsAre(Bounds{}, 1000, 3000, "cursor", 7, 0));
+              FieldsAre(Bounds{}, 1000, 3000, "cursor", 7, 0, /*is_version_1=*/true));
 }
 
 TEST_F(BackupFormats, ReadsTheGoldenRecordsOfVersion2BesideOlderFiles) {

@@ -96,6 +96,12 @@ class MetricsPort {
 
 Summary BackUp(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
   io::Credentials credentials = access.credentials;
+  if (!options.switch_secret.empty() && credentials.secret.empty() &&
+      !credentials.password.empty()) {
+    return absl::InvalidArgumentError(
+        "--switch-secret-file needs --secret-file, as the password cannot demote the cluster");
+  }
+  const std::jthread rereader = io::KeepRereading({options.switch_secret}, nullptr, nullptr);
   if (!options.has_certificate) credentials.tls = nullptr;
   MetricsPort metrics(credentials);
   absl::StatusOr<Target> target =
@@ -124,7 +130,11 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
     if (thread == 0) return points.KeepTaking();
     if (thread == 1)
       return KeepDropping(folder, options.keys, options.keep, recorder.ages(), workers);
-    if (thread == 2) return HeedPromotions(folder, *target, workers);
+    if (thread == 2) {
+      return options.switch_secret.empty()
+                 ? folder.Remove(names::Answer(share))
+                 : HeedPromotions(folder, share, options.switch_secret, access, points, workers);
+    }
     WEIR_TRY(recorder.Run(is_stopping));
     WEIR_TRY(recorder.ages().Save());
     return absl::CancelledError("stopped");

@@ -17,6 +17,7 @@ namespace {
 // Without colons, which some file systems refuse.
 constexpr const char* kTimeInName = "%Y-%m-%dT%H-%M-%E3SZ";
 constexpr std::string_view kBaseRowsPrefix = "base-";
+constexpr const char* kPromoting = "promoting";
 
 std::string Format(const char* format, UnixMs time) {
   return absl::FormatTime(format, absl::FromUnixMillis(static_cast<int64_t>(time)),
@@ -313,5 +314,15 @@ io::FileDescriptor Folder::AnnounceLastPoint() const {
 bool Folder::IsLastPointAnnounced() const {
   return HasLock(path_ / names::kPoints / "lock").value_or(true);
 }
+
+io::FileDescriptor Folder::AnnouncePromotion() const {
+  return ReadLock(path_ / kPromoting, O_RDONLY | O_CREAT);
+}
+
+bool Folder::IsPromotionAnnounced() const { return HasLock(path_ / kPromoting).value_or(false); }
+
+io::FileDescriptor Folder::HoldNotice() const { return ReadLock(path_ / names::kNotice, O_RDONLY); }
+
+bool Folder::IsNoticeHeld() const { return HasLock(path_ / names::kNotice).value_or(false); }
 
 }  // namespace weir::backup

@@ -82,7 +82,7 @@ namespace names {
 
 inline constexpr const char* kCluster = "cluster";
 inline constexpr const char* kPoints = "points";
-inline constexpr const char* kPromoted = "promoted";
+inline constexpr const char* kNotice = "notice";
 inline constexpr const char* kBase = "base";  // In a generation.
 
 struct Span {
@@ -96,6 +96,7 @@ std::string Resume(const std::string& cluster_id, const Bounds& keys, UnixMs poi
 std::string Share(const Bounds& keys);
 inline std::string Progress(const std::string& share) { return share + "/progress"; }
 inline std::string Ages(const std::string& share) { return share + "/ages"; }
+inline std::string Answer(const std::string& share) { return share + "/answer"; }
 inline std::string Dropped(const std::string& share) { return share + "/dropped"; }
 std::string Generation(const std::string& share, UnixMs start);
 inline std::string Base(const std::string& generation) { return generation + "/" + kBase; }
@@ -179,7 +180,7 @@ class Folder {
 
   // The lock lasts as long as the descriptor.
   absl::StatusOr<io::FileDescriptor> Lock(const std::string& share) const;
-  // These and the two below take a lock that cannot be looked at for held.
+  // The next questions take a lock whose file cannot be opened for held.
   bool IsLocked(const std::string& share) const;
   absl::StatusOr<bool> AnyShareRuns(const std::string& but = "") const;
   // Nothing is dropped while the descriptor lasts. It is empty where no backup can be running.
@@ -188,6 +189,13 @@ class Folder {
   // While the descriptor lasts, shares that are stopping expect one more point.
   io::FileDescriptor AnnounceLastPoint() const;
   bool IsLastPointAnnounced() const;
+  // From here on, such a lock counts as free.
+  // While the descriptor lasts, followers begin no load.
+  io::FileDescriptor AnnouncePromotion() const;
+  bool IsPromotionAnnounced() const;
+  // The lock ends when the notice is replaced.
+  io::FileDescriptor HoldNotice() const;
+  bool IsNoticeHeld() const;
 
  private:
   // `place` is where the file is put for now.

@@ -1,14 +1,9 @@
-// `weir restore --follow`, `weir promote` and `weir demote`.
+// `weir restore --follow` and `weir demote`.
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include "commands/backup/backup.h"
-#include "commands/backup/secondary/phases.h"
-#include "commands/backup/secondary/point_loader.h"
-#include "commands/backup/secondary/points_to_load.h"
-#include "commands/backup/secondary/promotion_notice.h"
-#include "commands/backup/stretches.h"
+#include "commands/backup/secondary/conductor.h"
 #include "common/base/units.h"
 
 namespace weir::backup {
@@ -16,296 +11,197 @@ namespace {
 
 using log::Phase;
 using Kind = Phase::Kind;
+using Outcome = Conductor::Outcome;
 
 constexpr Duration kFolderPause = 50ms;
 constexpr Duration kOthersPause = 10ms;
 constexpr Duration kTroublePause = 1s;
 constexpr Duration kWarningPeriod = 10s;
 
-absl::StatusOr<std::string> PrimaryOf(const Folder& folder, const Target& target) {
-  absl::StatusOr<std::string> id = folder.Read<std::string>(names::kCluster);
-  if (absl::IsNotFound(id.status()))
-    return absl::NotFoundError(folder.path() + " is not the folder of a `weir backup`");
-  if (id.ok() && *id == target.cluster_id)
-    return absl::FailedPreconditionError(folder.path() + " is this cluster's own backup");
-  return id;
+// A cluster is bound only to a folder that can give it a point. Shares that have just been started
+// get some time to show up.
+absl::Status AwaitAllKeys(const Folder& folder, Duration time, WorkerPool& worker_pool) {
+  for (const Instant end = Now() + time;;) {
+    const absl::StatusOr<Catalog> catalog = Catalog::Read(folder);
+    const absl::Status covers = catalog.ok() ? catalog->CheckCovers(Bounds{}) : catalog.status();
+    if (covers.ok()) return covers;
+    if (Now() >= end) {
+      return absl::FailedPreconditionError(std::string(covers.message()) +
+                                           ", and a secondary needs a backup of all keys");
+    }
+    WEIR_TRY(worker_pool.Sleep(kTickPeriod));
+  }
 }
 
-Phase Writable(const Phase& phase) { return {.primary = phase.primary, .point = phase.point}; }
+// Makes a cluster that holds no keys a secondary. It is made read-only first, so that no write can
+// slip in behind the look at its keys.
+absl::Status AdoptIfEmpty(Phases& phases, const Folder& folder, const FolderId& id,
+                          WorkerPool& worker_pool) {
+  std::optional<Phase> own_demotion;
+  while (phases.phase().read_only() ? !phases.phase().follows() : phases.phase().promoted.empty()) {
+    const Phase before = phases.phase();
+    const absl::Status covers = AwaitAllKeys(folder, kWarningPeriod, worker_pool);
+    WEIR_TRY(worker_pool.status());
+    const absl::Status empty = phases.session().ReadLoaded(Bounds{}, [&](const auto& row) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the cluster is not empty: it has the key {}. To give up all that it holds: weir demote "
+          "--to-follow {}",
+          Printable(row.key), ShellWord(folder.path())));
+    });
+    // Another process of this restore may have loaded that key.
+    WEIR_TRY(phases.Refresh());
+    if (phases.phase() != before) continue;
+    if (!empty.ok() && before == own_demotion) WEIR_TRY(phases.Propose({}));
+    WEIR_TRY(empty);
+    if (!covers.ok()) {
+      spdlog::warn("waiting, as {}", std::string(covers.message()));
+    } else if (before.read_only()) {
+      WEIR_TRY(phases.Propose({.kind = Kind::kShown, .primary = id.cluster, .folder = id.folder}));
+    } else {
+      own_demotion = before.Demoted();
+      WEIR_TRY(phases.Propose({.kind = Kind::kShown}));
+    }
+  }
+  return absl::OkStatus();
+}
 
-// Takes a cluster from point to point, and if it `promotes`, to being writable after the last.
-class Conductor {
+class Follower {
  public:
-  Conductor(const Target& target, const Options& options, WorkerPool& worker_pool, bool promotes)
-      : target_(target), options_(options), worker_pool_(worker_pool), promotes_(promotes) {}
+  Follower(Conductor& conductor, WorkerPool& worker_pool)
+      : conductor_(conductor), worker_pool_(worker_pool) {}
 
-  Phases& phases() { return phases_; }
-  const Phase& phase() const { return phases_.phase(); }
-
-  // Returns once the cluster is writable, or does not follow that one any more.
-  absl::Status Run(const std::string& primary) {
-    while (phase().read_only() && phase().primary == primary) {
+  // Returns once the cluster has another role. It outlasts all trouble but another folder.
+  absl::Status Run() {
+    for (const uint64_t term = phase().term; phase().follows() && phase().term == term;) {
       // A stop must not leave the ranges hidden.
       if (phase().kind != Kind::kHidden) WEIR_TRY(worker_pool_.status());
-      if (std::exchange(seen_number_, phase().number) != phase().number) {
+      if (std::exchange(seen_, phase().rank()) != phase().rank())
         next_warning_ = Now() + kWarningPeriod;
-        is_stuck_ = false;
+      // A promotion must find the cluster between two loads.
+      if (phase().kind == Kind::kShown && folder().IsPromotionAnnounced()) {
+        WEIR_TRY(Wait(kFolderPause, [] { return "`weir promote` is at work"; }));
+        continue;
       }
-      WEIR_TRY(Step());
+      const bool changes_over = conductor_.is_changing_over();
+      const absl::StatusOr<Outcome> outcome = conductor_.Step(/*may_go_back=*/false);
+      if (outcome.value_or(Outcome::kNoPoint) == Outcome::kMoved) continue;
+      if (changes_over && absl::IsCancelled(outcome.status())) {
+        return absl::UnavailableError(
+            "stopped amid a change-over, so reads may get BUSY until this runs again");
+      }
+      WEIR_TRY(worker_pool_.status());
+      if (const absl::StatusOr<FolderId> id = folder().ReadId(); id.ok() && phase().term == term)
+        WEIR_TRY(CheckFollows(phase(), *id, folder().path()));
+      if (!outcome.ok()) {
+        next_warning_ = std::min(next_warning_, last_warning_ + kWarningPeriod);
+        WEIR_TRY(Wait(kTroublePause, [&] { return std::string(outcome.status().message()); }));
+      } else if (*outcome == Outcome::kAwaitsOthers) {
+        WEIR_TRY(Wait(kOthersPause, [this] { return WhoIsAwaited(); }));
+      } else {
+        const bool shows = phase().kind == Kind::kShown && CanBuild(phase(), spoiled());
+        WEIR_TRY(Wait(shows ? kFolderPause : kTroublePause / 4, [this] { return WhyNoPoint(); }));
+      }
     }
     return absl::OkStatus();
   }
 
  private:
-  bool has_folder() const { return !options_.path.empty(); }
+  const Phase& phase() const { return conductor_.phase(); }
+  const Folder& folder() const { return conductor_.folder(); }
+  Epoch spoiled() const { return conductor_.phases().spoiled(); }
 
-  absl::Status Step() {
-    const bool is_loading = phase().kind == Kind::kLoading;
-    if (phases_.is_spoiled() || (is_loading && phase().target.time < options_.at_least))
-      return ChooseNext();
-    if (is_loading && phases_.first().HasLoaded(Bounds{})) {
-      return phases_.Propose({.kind = Kind::kHidden,
-                              .primary = phase().primary,
-                              .point = phase().target,
-                              .promotes = phase().promotes});
-    }
-    if (phase().kind == Kind::kHidden) {
-      Phase next = Writable(phase());
-      if (!phase().promotes) next.kind = Kind::kShown;
-      return phases_.Propose(next);
-    }
-    if (!is_loading || is_stuck_ || (promotes_ && (!phase().promotes || !has_folder())))
-      return ChooseNext();
-    if (!phases_.first().HasLoaded(options_.keys)) return Load();
-    const Bounds& first = phases_.first().loaded.front();
-    return Wait(kOthersPause, fmt::format("no process has loaded the keys from {}",
-                                          Printable(first.start.empty() ? first.end : "")));
+  std::string WhoIsAwaited() const {
+    const Bounds& first = conductor_.phases().first().loaded.front();
+    return "no process has loaded the keys from " + Printable(first.start.empty() ? first.end : "");
   }
 
-  absl::Status ChooseNext() {
-    if (promotes_) return ChooseLast();
-    if (phase().promotes) return Wait(kTroublePause, "a promotion is unfinished: run it again");
-    // Two processes that find different files damaged must not undo each other's work.
-    const UnixMs lowest = phases_.is_spoiled()
-                              ? phase().point.number
-                              : std::max(phase().point.number, phase().target.number) + 1;
-    const auto next = points_.After(phase(), phases_.spoiled(), lowest);
-    WEIR_TRY(worker_pool_.status());
-    if (!next.ok()) return Wait(kTroublePause, std::string(next.status().message()));
-    if (*next) return phases_.Propose(**next);
-    if (is_stuck_ || points_.passed_over())
-      return Wait(kTroublePause,
-                  "the backup's later points are not whole; see `weir restore --verify`");
-    return Wait(kFolderPause, "the folder has no later point; see that `weir backup` runs");
+  std::string WhyNoPoint() const {
+    const auto survey = conductor_.points().TakeSurvey(phase(), spoiled(), /*at_least=*/0);
+    if (!survey.ok()) return std::string(survey.status().message());
+    if (survey->flaw) return "the backup's later points are not whole: " + *survey->flaw;
+    return "the folder has no later point; see that `weir backup` runs";
   }
 
-  absl::Status ChooseLast() {
-    std::optional<Phase> next;
-    if (has_folder()) {
-      auto found = points_.After(phase(), phases_.spoiled(), phase().point.number);
-      WEIR_TRY(found.status());
-      next = *std::move(found);
-      if (points_.passed_over()) spdlog::warn("the backup has later points, but none is whole");
-    }
-    const bool is_whole = phase().kind == Kind::kShown && !phases_.is_spoiled() &&
-                          (!phase().point.empty() || !phase().follows());
-    if (!next && !is_whole) {
-      return absl::FailedPreconditionError(
-          has_folder() ? "the cluster holds no whole point, and the folder has none to give it"
-                       : "the cluster holds no whole point now, so it needs the backup's folder");
-    }
-    const UnixMs last = (next ? next->target : phase().point).time;
-    if (last < options_.at_least) {
-      return absl::FailedPreconditionError(
-          fmt::format("the last whole point is {}, which is before --at-least", FormatTime(last)));
-    }
-    if (!next) return phases_.Propose(Writable(phase()));
-    next->promotes = true;
-    return phases_.Propose(*next);
-  }
-
-  absl::Status Load() {
-    const Phase loading = phase();
-    const absl::StatusOr<const Contents*> contents = points_.ContentsOf(loading);
-    WEIR_TRY(worker_pool_.status());
-    if (!contents.ok()) {
-      spdlog::warn("{}", std::string(contents.status().message()));
-      is_stuck_ = true;
-      return absl::OkStatus();
-    }
-    const absl::Status loaded = Load(loading, **contents);
-    points_.Release();
-    WEIR_TRY(worker_pool_.status());
-    if (loaded.ok()) return phases_.NoteLoaded(options_.keys);
-    WEIR_TRY(phases_.Refresh());
-    // A file that has changed or gone since its check fails the next one.
-    const bool may_pass = IsDamage(loaded) || absl::IsNotFound(loaded);
-    return may_pass || phase().number != loading.number ? absl::OkStatus() : loaded;
-  }
-
-  // A job's failure must not stop the worker pool.
-  absl::Status Load(const Phase& loading, const Contents& contents) {
-    const std::vector<Bounds> stretches = CutIntoStretches(contents, target_, options_.jobs);
-    std::optional<Progress> progress;
-    if (loading.anew) {
-      spdlog::info("loading {} anew, as of {}", DescribeKeys(options_.keys),
-                   FormatTime(loading.target.time));
-      SplitForStretches(target_, stretches);
-      progress.emplace("Loading", contents.rows_size());
-    }
-    while (sessions_.size() < stretches.size())
-      sessions_.emplace_back(target_, worker_pool_).LearnRoutes();
-    RateLimit limit(loading.anew ? options_.rate.value_or(0) : 0);
-    std::vector<absl::Status> results(stretches.size());
-    const auto work = [&](size_t job) {
-      results[job] = PointLoader(target_, worker_pool_, sessions_[job], loading, limit)
-                         .Load(contents, stretches[job], progress ? &*progress : nullptr);
-      return absl::OkStatus();
-    };
-    WEIR_TRY(worker_pool_.Run(stretches.size(), work, [&] {
-      if (progress) progress->Show();
-    }));
-    for (const absl::Status& result : results) WEIR_TRY(result);
-    if (loading.anew) spdlog::info("loaded {}", DescribeRows(progress->keys(), progress->bytes()));
-    return absl::OkStatus();
-  }
-
-  absl::Status Wait(Duration pause, const std::string& why) {
+  absl::Status Wait(Duration pause, absl::FunctionRef<std::string()> why) {
     if (Now() >= next_warning_) {
-      next_warning_ = Now() + kWarningPeriod;
-      spdlog::warn("waiting, as {}", why);
-      points_.Forgive();
-      is_stuck_ = false;
+      spdlog::warn("waiting, as {}", why());
+      last_warning_ = Now();
+      next_warning_ = last_warning_ + kWarningPeriod;
+      conductor_.points().Forgive();
     }
     WEIR_TRY(worker_pool_.Sleep(pause));
-    return phases_.Refresh();
+    return conductor_.phases().Refresh();
   }
 
-  const Target& target_;
-  const Options& options_;
+  Conductor& conductor_;
   WorkerPool& worker_pool_;
-  const bool promotes_;
-  const Folder folder_{options_.path, worker_pool_};
-  Phases phases_{target_, worker_pool_};
-  PointsToLoad points_{folder_, options_.keys, worker_pool_};
-  std::deque<Session> sessions_;  // One for each job.
-  uint64_t seen_number_ = 0;
-  bool is_stuck_ = false;  // This process lacks files for that phase.
+  Phase::Rank seen_;
+  Instant last_warning_ = Now() - kWarningPeriod;
   Instant next_warning_;
 };
-
-// Makes a cluster that holds no keys a secondary. It is made read-only first, so that no write can
-// slip in behind the look at its keys.
-absl::Status AdoptIfEmpty(Phases& phases, const std::string& primary, const std::string& folder) {
-  while (phases.phase().number == 0 || (phases.phase().read_only() && !phases.phase().follows())) {
-    const Phase before = phases.phase();
-    const absl::Status empty = phases.session().ReadLoaded(Bounds{}, [&](const auto& row) {
-      return absl::FailedPreconditionError(fmt::format(
-          "the cluster is not empty: it has the key {}. To give up all that it holds: weir demote "
-          "--to-follow {}",
-          Printable(row.key), ShellWord(folder)));
-    });
-    // Another process of this restore may have loaded that key.
-    WEIR_TRY(phases.Refresh());
-    if (phases.phase() != before) continue;
-    WEIR_TRY(empty);
-    WEIR_TRY(phases.Propose({.kind = Kind::kShown, .primary = before.read_only() ? primary : ""}));
-  }
-  return absl::OkStatus();
-}
-
-absl::Status CheckFollows(const Phase& phase, const std::string& primary, const Folder& folder) {
-  if (phase.follows() && phase.primary == primary) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      phase.read_only()
-          ? fmt::format("the cluster does not follow the one whose backup {} is", folder.path())
-          : "the cluster has been promoted, and takes nothing more from a backup");
-}
-
-// Says what has become of it. The promotion stands in any case.
-std::string StopOldPrimary(const Phase& phase, const Target& target, const Options& options,
-                           WorkerPool& worker_pool) {
-  const Folder folder(options.path, worker_pool);
-  const bool has_its_folder =
-      !options.path.empty() && PrimaryOf(folder, target).value_or("") == phase.primary;
-  const absl::Status stopped = has_its_folder
-                                   ? TellOldPrimary(folder, phase.point.time, worker_pool)
-                                   : absl::NotFoundError("it is told only through its folder");
-  if (stopped.ok()) return "The old primary has been demoted.";
-  return fmt::format("The old primary may still take writes, unless you have demoted it: {}.",
-                     std::string(stopped.message()));
-}
 
 }  // namespace
 
 Summary Follow(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
+  const io::Credentials& credentials = access.credentials;
+  const std::jthread rereader =
+      io::KeepRereading({credentials.secret, credentials.password}, nullptr, credentials.tls);
   const absl::StatusOr<Target> target =
       Target::Find(access, kWarningPeriod, worker_pool, /*persists=*/true);
   WEIR_TRY(target.status());
-  const Folder folder(options.path, worker_pool);
-  const absl::StatusOr<std::string> primary = PrimaryOf(folder, *target);
-  WEIR_TRY(primary.status());
-  Conductor conductor(*target, options, worker_pool, /*promotes=*/false);
-  WEIR_TRY(conductor.phases().Refresh());
-  WEIR_TRY(AdoptIfEmpty(conductor.phases(), *primary, options.path));
+  Conductor conductor(*target, options, worker_pool);
+  const absl::StatusOr<FolderId> id = IdOfOthersFolder(conductor.folder(), *target);
+  WEIR_TRY(id.status());
   const Phase& phase = conductor.phase();
-  WEIR_TRY(CheckFollows(phase, *primary, folder));
-  spdlog::info("following {} for {}", folder.path(), DescribeKeys(options.keys));
-  const absl::Status status = conductor.Run(*primary);
+  const absl::Status status = [&] {
+    WEIR_TRY(conductor.phases().Refresh());
+    WEIR_TRY(AdoptIfEmpty(conductor.phases(), conductor.folder(), *id, worker_pool));
+    if (!phase.read_only()) {
+      return absl::FailedPreconditionError(
+          "the cluster has been promoted, and takes nothing more from a backup");
+    }
+    WEIR_TRY(CheckFollows(phase, *id, options.path));
+    spdlog::info("following {} for {}", options.path, DescribeKeys(options.keys));
+    do {
+      WEIR_TRY(Follower(conductor, worker_pool).Run());
+    } while (CheckFollows(phase, *id, options.path).ok());
+    return absl::OkStatus();
+  }();
+  const std::string point = FormatTime(phase.point.number);
   if (absl::IsCancelled(status)) {
-    return phase.point.empty()
-               ? "Stopped before the first point."
-               : fmt::format("Stopped at the point {}.", FormatTime(phase.point.time));
+    return phase.point.empty() ? "Stopped before the first point."
+                               : fmt::format("Stopped at the point {}.", point);
   }
   WEIR_TRY(status);
   if (phase.number == 0)
     return absl::DataLossError("a recovery has left the cluster without any keys; run this again");
-  if (phase.read_only()) return CheckFollows(phase, *primary, folder);
-  return fmt::format("The cluster has been promoted at the point {}.",
-                     FormatTime(phase.point.time));
-}
-
-Summary Promote(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
-  const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
-  WEIR_TRY(target.status());
-  Conductor conductor(*target, options, worker_pool, /*promotes=*/true);
-  WEIR_TRY(conductor.phases().Refresh());
-  const Phase& phase = conductor.phase();
-  if (!phase.read_only() && phase.point.empty()) return "The cluster is writable already.";
-  if (phase.follows() && options.path.empty() && !options.as_is) {
-    return absl::InvalidArgumentError(
-        "name the backup's folder, as it may have later points; if it is lost, give --as-is");
-  }
-  if (phase.read_only() && !options.path.empty()) {
-    const Folder folder(options.path, worker_pool);
-    const absl::StatusOr<std::string> primary = PrimaryOf(folder, *target);
-    WEIR_TRY(primary.status());
-    WEIR_TRY(CheckFollows(phase, *primary, folder));
-  }
-  WEIR_TRY(conductor.Run(std::string(phase.primary)));
-  if (phase.read_only()) return absl::AbortedError("the cluster has been demoted meanwhile");
-  if (phase.point.empty()) return "The cluster is writable again.";
-  if (phase.point.time < options.at_least) {
-    return absl::FailedPreconditionError(
-        fmt::format("an earlier promotion has ended at the point {}, which is before --at-least",
-                    FormatTime(phase.point.time)));
-  }
-  return fmt::format("Promoted at the point {}. The cluster is writable. {}",
-                     FormatTime(phase.point.time),
-                     StopOldPrimary(phase, *target, options, worker_pool));
+  if (phase.read_only()) return CheckFollows(phase, *id, options.path);
+  return phase.point.empty() ? "The cluster has been made writable."
+                             : fmt::format("The cluster has been promoted at the point {}.", point);
 }
 
 Summary Demote(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
   const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
   WEIR_TRY(target.status());
-  absl::StatusOr<std::string> primary = "";
-  if (!options.path.empty()) primary = PrimaryOf(Folder(options.path, worker_pool), *target);
-  WEIR_TRY(primary.status());
+  absl::StatusOr<FolderId> id = FolderId{};
+  if (!options.path.empty()) {
+    const Folder folder(options.path, worker_pool);
+    id = IdOfOthersFolder(folder, *target);
+    WEIR_TRY(id.status());
+    WEIR_TRY(AwaitAllKeys(folder, std::min(options.patience, kWarningPeriod), worker_pool));
+  }
   Phases phases(*target, worker_pool);
-  WEIR_TRY(phases.Demote(*primary));
-  if (primary->empty()) return "The cluster is read-only.";
-  return fmt::format("The cluster is read-only. `weir restore {} --follow` will replace its keys.",
-                     ShellWord(options.path));
+  WEIR_TRY(phases.Demote(id->cluster, id->folder));
+  if (!options.path.empty()) {
+    return fmt::format(
+        "The cluster is read-only. `weir restore {} --follow` will replace its keys.",
+        ShellWord(options.path));
+  }
+  if (!phases.phase().follows()) return "The cluster is read-only.";
+  return absl::FailedPreconditionError(
+      fmt::format("this is a secondary, and so read-only already. Its primary, the cluster {}, "
+                  "has not been demoted",
+                  phases.phase().primary));
 }
 
 }  // namespace weir::backup

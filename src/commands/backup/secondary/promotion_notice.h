@@ -1,17 +1,44 @@
 #pragma once
 
 // The two clusters share only the folder. So a promotion leaves a notice there, and the old
-// primary's backup demotes its cluster when it finds that.
+// primary's backup demotes its cluster, takes a last point and answers. Both sign with the switch
+// secret. A notice names the primary's term, so it is void once that is made writable again.
 
-#include "commands/backup/continuous/folder.h"
-#include "commands/backup/session.h"
+#include "commands/backup/continuous/points.h"
+#include "common/io/security/secret.h"
 
 namespace weir::backup {
 
-// Leaves the notice, and waits a little for a backup that runs. OK if the old primary is demoted.
-absl::Status TellOldPrimary(const Folder& folder, UnixMs point, WorkerPool& worker_pool);
+// The promotion's end.
+class Messenger {
+ public:
+  Messenger(const Folder& folder, FolderId id, io::Secret secret, WorkerPool& worker_pool)
+      : folder_(folder),
+        id_(std::move(id)),
+        secret_(std::move(secret)),
+        worker_pool_(worker_pool) {}
 
-// For a backup. It goes on until the worker pool stops, and only warns of any trouble.
-absl::Status HeedPromotions(const Folder& folder, const Target& target, WorkerPool& worker_pool);
+  // Says why no answer can come, if that is plain without asking.
+  absl::Status CheckListens() const;
+  // Returns a point with all of the demoted primary's writes. The request ends with the call. The
+  // backup tries again after a failure, which this waits for unless it `takes_no`.
+  absl::StatusOr<uint64_t> Ask(Duration patience, bool takes_no);
+  // Whether its backup has reported since that it was made writable again.
+  bool IsAnswerVoid() const;
+  // Leaves a notice that stands until a backup can heed it.
+  absl::Status Leave() const;
+
+ private:
+  const Folder& folder_;
+  const FolderId id_;
+  const io::Secret secret_;
+  WorkerPool& worker_pool_;
+  uint64_t answered_term_ = 0;
+};
+
+// The backup's end. It goes on until the worker pool stops, and only warns of any trouble.
+absl::Status HeedPromotions(const Folder& folder, const std::string& share,
+                            const io::Secret& secret, const control::Access& access, Points& points,
+                            WorkerPool& worker_pool);
 
 }  // namespace weir::backup

@@ -1,6 +1,7 @@
 #include "commands/backup/secondary/trail.h"
 
 #include <ranges>
+#include <set>
 
 namespace weir::backup {
 namespace {
@@ -12,10 +13,8 @@ absl::StatusOr<Links> ListLinks(const Folder& folder, const std::string& share, 
   const auto generations = folder.ListTimes(share, names::ParseGeneration);
   WEIR_TRY(generations.status());
   Links links;
-  auto start = std::ranges::upper_bound(*generations, from);
-  if (start == generations->begin()) return links;
-  for (--start; start != generations->end(); ++start) {
-    const std::string generation = names::Generation(share, *start);
+  for (const UnixMs start : std::views::reverse(*generations)) {
+    const std::string generation = names::Generation(share, start);
     const auto entries = folder.List(generation);
     if (absl::IsNotFound(entries.status())) continue;
     WEIR_TRY(entries.status());
@@ -25,6 +24,11 @@ absl::StatusOr<Links> ListLinks(const Folder& folder, const std::string& share, 
       if (const std::optional<names::Span> span = names::ParseChanges(*entry))
         links[span->from] = {span->to, names::Changes(generation, *span)};
     }
+    // One without changes may have been left unrecorded, while an earlier one went on.
+    if (start <= from && std::ranges::any_of(*entries, [](const std::string& name) {
+          return names::ParseChanges(name).has_value();
+        }))
+      break;
   }
   return links;
 }
@@ -32,13 +36,15 @@ absl::StatusOr<Links> ListLinks(const Folder& folder, const std::string& share, 
 }  // namespace
 
 absl::StatusOr<Trail> Trail::Read(const Folder& folder, UnixMs from,
-                                  const std::set<std::string>& excluded) {
+                                  absl::FunctionRef<bool(const std::string&)> is_excluded) {
+  Trail trail;
+  if (from == 0) return trail;
   const auto entries = folder.List("");
   WEIR_TRY(entries.status());
-  Trail trail;
   for (const std::string& name : *entries) {
     if (!names::IsShare(name)) continue;
     const absl::StatusOr<ShareRecord> progress = folder.Read<ShareRecord>(names::Progress(name));
+    trail.ends_at_start_ &= progress.ok() && progress->point <= from;
     if (absl::IsNotFound(progress.status()) || IsDamage(progress.status())) continue;
     WEIR_TRY(progress.status());
     const absl::StatusOr<Links> links = ListLinks(folder, name, from);
@@ -47,7 +53,7 @@ absl::StatusOr<Trail> Trail::Read(const Folder& folder, UnixMs from,
     for (auto link = links->find(from); link != links->end();
          link = links->find(link->second.first)) {
       Contents::File file = folder.File(link->second.second);
-      if (excluded.contains(file.path)) break;
+      if (is_excluded(file.path)) break;
       share.files[link->second.first] = std::move(file);
     }
   }
@@ -55,15 +61,14 @@ absl::StatusOr<Trail> Trail::Read(const Folder& folder, UnixMs from,
   return trail;
 }
 
-UnixMs Trail::LastPoint() const {
-  UnixMs last = 0;
+std::vector<UnixMs> Trail::Points() const {
+  std::set<UnixMs> points;
   for (const Share& share : shares_) {
-    for (const auto& [point, file] : std::views::reverse(share.files)) {
-      if (point <= last) break;
-      if (LeadsTo(point)) last = point;
+    for (const auto& [point, file] : share.files) {
+      if (LeadsTo(point)) points.insert(point);
     }
   }
-  return last;
+  return {points.begin(), points.end()};
 }
 
 bool Trail::LeadsTo(UnixMs point) const {

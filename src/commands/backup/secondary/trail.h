@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "commands/backup/continuous/folder.h"
 
@@ -11,12 +10,14 @@ namespace weir::backup {
 // nothing of earlier generations.
 class Trail {
  public:
-  // It ends before any file with one of the `excluded` paths.
+  // It ends before any file whose path `is_excluded`.
   static absl::StatusOr<Trail> Read(const Folder& folder, UnixMs from,
-                                    const std::set<std::string>& excluded);
+                                    absl::FunctionRef<bool(const std::string&)> is_excluded);
 
-  // The last point that it leads all keys to, or 0.
-  UnixMs LastPoint() const;
+  // Those that it leads all keys to, in order.
+  std::vector<UnixMs> Points() const;
+  // Whether all shares say that they have no later point than the one that it leads on from.
+  bool ends_at_start() const { return ends_at_start_; }
   bool LeadsTo(UnixMs point) const;
   // For such a point, in the order in which they apply.
   std::vector<Contents::File> Files(const Bounds& keys, UnixMs point) const;
@@ -28,6 +29,7 @@ class Trail {
   };
 
   std::vector<Share> shares_;  // By their first keys.
+  bool ends_at_start_ = true;
 };
 
 }  // namespace weir::backup

@@ -1,0 +1,194 @@
+// `weir promote`.
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "commands/backup/secondary/conductor.h"
+#include "commands/backup/secondary/promotion_notice.h"
+#include "common/base/units.h"
+
+namespace weir::backup {
+namespace {
+
+using State = OldPrimary::State;
+
+// For an old primary that the operator can do without.
+constexpr Duration kBriefPatience = 10s;
+
+// Gathers the facts for ChoosePromotionStep(), and does what that says.
+class Promotion {
+ public:
+  Promotion(const Target& target, const Options& options, WorkerPool& worker_pool)
+      : target_(target), options_(options), worker_pool_(worker_pool) {}
+
+  Summary Run() {
+    WEIR_TRY(conductor_.phases().Refresh());
+    io::FileDescriptor announcement;
+    if (has_folder()) {
+      const absl::StatusOr<FolderId> id = IdOfOthersFolder(conductor_.folder(), target_);
+      WEIR_TRY(id.status());
+      announcement = conductor_.folder().AnnouncePromotion();
+      messenger_.emplace(conductor_.folder(), *id, options_.switch_secret, worker_pool_);
+      if (const absl::Status listens = messenger_->CheckListens(); !listens.ok())
+        situation_.old_primary = {State::kUnknown, 0, std::string(listens.message())};
+    }
+    while (true) {
+      WEIR_TRY(Look());
+      const absl::StatusOr<PromotionStep> step = ChoosePromotionStep(situation_);
+      WEIR_TRY(step.status());
+      switch (*step) {
+        case PromotionStep::kLoad:
+          WEIR_TRY(Load());
+          break;
+        case PromotionStep::kStopOldPrimary:
+          WEIR_TRY(StopOldPrimary());
+          break;
+        case PromotionStep::kAwaitLastPoint:
+          WEIR_TRY(AwaitLastPoint());
+          break;
+        case PromotionStep::kMakeWritable:
+          WEIR_TRY(MakeWritable());
+          if (phase().read_only() || phase().point != situation_.phase.point) break;
+          [[fallthrough]];
+        case PromotionStep::kSucceed:
+          return Report();
+      }
+    }
+  }
+
+  // Whether the old primary may have been made read-only for it.
+  bool has_asked() const { return has_asked_; }
+
+ private:
+  bool has_folder() const { return !options_.path.empty(); }
+  const log::Phase& phase() const { return conductor_.phase(); }
+  Duration patience() const {
+    return situation_.flags.without_primary ? std::min(options_.patience, kBriefPatience)
+                                            : options_.patience;
+  }
+
+  absl::Status Look() {
+    WEIR_TRY(conductor_.phases().Refresh());
+    while (conductor_.is_changing_over()) WEIR_TRY(conductor_.Step(/*may_go_back=*/true).status());
+    WEIR_TRY(worker_pool_.status());
+    situation_.phase = phase();
+    situation_.spoiled = conductor_.phases().spoiled();
+    if (!has_folder()) return absl::OkStatus();
+    absl::StatusOr<Survey> survey =
+        conductor_.points().TakeSurvey(phase(), situation_.spoiled, situation_.flags.at_least);
+    WEIR_TRY(survey.status());
+    if (!situation_.folder) situation_.first_goal = Goal(*survey);
+    situation_.folder = *std::move(survey);
+    if (situation_.old_primary.state == State::kStopped && messenger_->IsAnswerVoid())
+      situation_.old_primary = {State::kUnknown, 0, "it was demoted, but has been promoted again"};
+    return absl::OkStatus();
+  }
+
+  static uint64_t Goal(const Survey& survey) {
+    return std::max(survey.offer.built, survey.offer.based);
+  }
+
+  // Up to the last point of the survey, or as far as its files turn out to be whole.
+  absl::Status Load() {
+    if (situation_.old_primary.state == State::kUnknown && Now() > chases_until_) {
+      return absl::DeadlineExceededError(
+          "the old primary goes on taking writes, and its backup adds points faster than they are "
+          "loaded; stop either, and run this again");
+    }
+    const uint64_t goal = Goal(*situation_.folder);
+    const uint64_t term = phase().term;
+    do {
+      const absl::StatusOr<Conductor::Outcome> outcome = conductor_.Step(/*may_go_back=*/true);
+      WEIR_TRY(outcome.status());
+      if (*outcome != Conductor::Outcome::kMoved) {
+        WEIR_TRY(worker_pool_.Sleep(kTickPeriod));
+        break;
+      }
+      if (phase().kind != log::Phase::Kind::kHidden) WEIR_TRY(worker_pool_.status());
+    } while (phase().follows() && phase().term == term &&
+             (phase().kind != log::Phase::Kind::kShown || phase().point.number < goal));
+    chases_until_ = std::min(chases_until_, Now() + options_.patience);
+    return absl::OkStatus();
+  }
+
+  absl::Status StopOldPrimary() {
+    spdlog::info("asking the old primary's backup to demote it");
+    has_asked_ = true;
+    const absl::StatusOr<uint64_t> point =
+        messenger_->Ask(patience(), /*takes_no=*/situation_.flags.without_primary);
+    WEIR_TRY(worker_pool_.status());
+    situation_.old_primary = {point.ok() ? State::kStopped : State::kUnknown, point.value_or(0),
+                              std::string(point.status().message())};
+    awaits_until_ = Now() + patience();
+    return absl::OkStatus();
+  }
+
+  absl::Status AwaitLastPoint() {
+    if (Now() < awaits_until_) return worker_pool_.Sleep(kTickPeriod);
+    situation_.old_primary = {
+        State::kUnknown, 0,
+        fmt::format("it was demoted, but its backup has not saved its last point, {}",
+                    FormatTime(situation_.old_primary.last_point))};
+    return absl::OkStatus();
+  }
+
+  // It does nothing if the cluster has left the phase that was judged.
+  absl::Status MakeWritable() {
+    if (situation_.old_primary.state == State::kUnknown)
+      has_left_notice_ = messenger_->Leave().ok();
+    return conductor_.phases().Propose(
+        {.primary = phase().primary, .point = phase().point, .folder = phase().folder});
+  }
+
+  std::string Report() const {
+    const log::Phase& before = situation_.phase;
+    if (!before.read_only() && !has_folder() && !situation_.flags.as_is)
+      return "The cluster is writable already.";
+    if (before.point.empty()) {
+      return before.follows()
+                 ? "The cluster is writable again. It had loaded nothing from the backup."
+                 : "The cluster is writable again.";
+    }
+    const std::string promoted =
+        fmt::format("{} at the point {}. The cluster is writable.",
+                    before.read_only() ? "Promoted" : "It was promoted earlier,",
+                    FormatTime(before.point.number));
+    if (!has_folder())
+      return promoted + " The old primary was not told, and may still take writes.";
+    const std::string loss =
+        situation_.folder->flaw ? " The folder's later writes are not in it." : "";
+    if (situation_.old_primary.state == State::kStopped)
+      return promoted + loss + " The old primary has been demoted.";
+    return fmt::format(
+        "{}{} The old primary may still take writes: {}.{}", promoted, loss,
+        situation_.old_primary.why,
+        has_left_notice_ ? " A notice in the folder has its backup demote it, once that can." : "");
+  }
+
+  const Target& target_;
+  const Options& options_;
+  WorkerPool& worker_pool_;
+  Conductor conductor_{target_, options_, worker_pool_};
+  std::optional<Messenger> messenger_;
+  Situation situation_{.flags = options_.promotion};
+  bool has_asked_ = false;
+  bool has_left_notice_ = false;
+  Instant awaits_until_;
+  Instant chases_until_ = Instant::max();
+};
+
+}  // namespace
+
+Summary Promote(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
+  const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
+  WEIR_TRY(target.status());
+  Promotion promotion(*target, options, worker_pool);
+  Summary summary = promotion.Run();
+  if (summary.ok() || !promotion.has_asked()) return summary;
+  return absl::Status(summary.status().code(),
+                      std::string(summary.status().message()) +
+                          ". The old primary may be read-only by now; to call the switch off, run "
+                          "a plain `weir promote` there");
+}
+
+}  // namespace weir::backup

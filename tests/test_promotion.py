@@ -1,0 +1,107 @@
+"""The procedures of docs/secondary.md, and what `weir promote` refuses."""
+
+import itertools
+import shutil
+from threading import Event
+
+import pytest
+import redis
+
+from admin import everything
+from background import in_background
+from continuous import Backup
+from test_backup import refusal
+from test_secondary import (Following, assert_read_only, catch_up, following_of, primary,
+                            shown_point, switch_secret)
+from waiting import wait_until
+
+__all__ = ["primary"]
+
+pytestmark = pytest.mark.long_lease
+
+
+def test_a_switch_after_a_rehearsal_has_every_acknowledged_write(primary, cluster, tmp_path):
+    def refused(*flags):
+        said = refusal(secondary.run("promote", folder, *flags, check=False))
+        assert not primary.status()["read_only"]
+        return said
+
+    def pay():
+        client = primary.patient()
+        for number in itertools.count():
+            try:
+                client.mset({"a": number, "z": number})
+            except redis.ReadOnlyError:
+                return
+            paid.append(number)
+            if stop.wait(0.002):
+                return
+
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    paid, stop = [], Event()
+    primary.run("split", "m")
+    with Backup(primary, folder, secret).running() as backup:
+        with in_background([pay], stop):
+            backup.next_point()
+            assert "follows no backup" in refused(secret)
+            assert "no whole point" in refusal(secondary.run("promote", "--as-is", check=False))
+            with Following(secondary, folder) as following:
+                catch_up(secondary)
+                assert "has not been demoted" in refusal(secondary.run("demote", check=False))
+                assert "without --switch-secret-file" in refused()
+                assert "not signed" in refused(switch_secret(tmp_path, "of a stranger"))
+                assert_read_only(secondary.patient())
+
+                secondary.run("promote", "--as-is")
+                assert following.process.wait(60) == 0
+            secondary.patient().set("rehearsed", 1)
+            count = len(paid)
+            wait_until(lambda: len(paid) > count + 1)
+            backup.next_point()
+            assert "lacks the later writes" in refused(secret, "--without-primary")
+            secondary.run("demote", "--to-follow", folder)
+
+            with Following(secondary, folder) as following:
+                catch_up(secondary)
+                assert "has been demoted" in secondary.run("promote", folder, secret).stderr
+                assert following.process.wait(60) == 0
+        last = b"%d" % paid[-1]
+        assert everything(secondary.patient()) == {b"a": last, b"z": last}
+        assert_read_only(primary.patient())
+        # A repeat believes no earlier answer.
+        primary.run("promote")
+        said = secondary.run("promote", folder, secret).stderr
+        assert "promoted earlier" in said and "has been demoted" in said
+        assert_read_only(primary.patient())
+
+
+def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster, tmp_path):
+    secondary, folder, client = cluster, tmp_path / "backup", primary.patient()
+    client.set("a", "old")
+    with Backup(primary, tmp_path / "part", "--end=m").running() as backup:
+        backup.next_point("--end=m")
+    assert 'lacks the keys from "m"' in refusal(
+        secondary.run("demote", "--to-follow", backup.folder, "--patience=1s", check=False))
+    assert not secondary.status()["read_only"]
+
+    with Backup(primary, folder).running() as backup:
+        following = following_of(backup, secondary)
+    with following:
+        wait_until(lambda: shown_point(secondary))
+        shutil.move(folder, tmp_path / "old")
+        client.set("a", "new")
+        with Backup(primary, folder).running():
+            assert following.process.wait(60) == 1
+    assert "follows another folder" in following.log.read_text()
+    assert "follows another folder" in refusal(
+        secondary.run("promote", folder, "--without-primary", check=False))
+    assert everything(secondary.patient()) == {b"a": b"old"}
+
+    secondary.run("demote", "--to-follow", folder)
+    with following:
+        wait_until(lambda: shown_point(secondary))
+    shutil.rmtree(folder)
+    assert "is not the folder" in refusal(
+        secondary.run("promote", folder, "--without-primary", check=False))
+    secondary.run("promote", "--as-is")
+    assert secondary.patient().get("a") == b"new" and secondary.patient().set("a", "own")
