@@ -9,6 +9,6 @@
 **Fix.** Such a call is marked as spent, and the dispatcher gives a spent call up whatever its age. A call's start also never passes the present.
 The only other patience of zero is a fenced write's, whose `Prepare()` looks at its state and sends nothing.
 
-A review had named another check that could end every compute node in turn: two intents with conflicting locks in a log that it adopts. No known fault logs those. A take-over now refuses such a log, so the range stays closed, and the status says why.
+A review had named another check that could end every compute node in turn: two intents with conflicting locks in a log that it adopts. No known fault logs those. A take-over now refuses such a log, so the range stays closed, and its refusals and the log say why.
 
 **Tests.** `DispatcherTest.ASpentCallIsNotSentAgainHoweverYoungItIs` and `Intents.TwoThatConflictInALogCloseItsRangeAndEndNoNode`. The negative age itself was shown only on real processes.

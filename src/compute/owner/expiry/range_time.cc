@@ -9,8 +9,6 @@ namespace weir::owner {
 namespace {
 
 constexpr Duration kPauseLength = 1ms;
-// A stop would wait too long for clocks that are further behind another range's time.
-constexpr UnixMs kSkewMax = 100;
 // For a reader's freeze, once its time has come.
 constexpr Duration kStopPatience = 200ms;
 // A reader of many ranges logs their times itself. The timer would move them apart again before a

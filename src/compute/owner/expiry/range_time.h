@@ -45,6 +45,8 @@ class RangeTime {
   // Logs the time, up to the first stop, unless the log has reached that deadline already. False if
   // a stop keeps it short of both.
   bool Reach(UnixMs deadline, TimeSpan now);
+  // Does that once no stop is in the way, and waits for the commit.
+  void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
   // After which a stop may have ended. The waiter gets false if the range is lost.
   void Pause(Replicator::Waiter waiter);
   // Reads the clocks, reaches the deadline or their time, and waits for the commit. The waiter also
@@ -78,7 +80,6 @@ class RangeTime {
   void LogUpToStop(UnixMs time);
   // Hands the waiter on to the step, unless the clocks do not answer.
   void WithClocks(Replicator::Waiter waiter, Step step);
-  void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
   void Approach(const wire::TimeStop& stop, Replicator::Waiter waiter);
   void EndPause(bool goes_on);
   void OnTimer();

@@ -4,6 +4,9 @@
 
 namespace weir::owner {
 
+// Nothing waits for a range whose clocks are further behind another range's time.
+inline constexpr UnixMs kSkewMax = 100;
+
 // The time, as exactly as it is known. A key expires by the earliest, and its time to live counts
 // from the latest, so doubt never shortens its life.
 struct TimeSpan {

@@ -128,13 +128,21 @@ void Coordinator::Abort(log::IntentId intent, std::string_view key) {
   messenger_.Send({.kind = Kind::kFinish, .intent = intent, .operations = NamingOnly(key)}, *this);
 }
 
-bool Coordinator::PutDeliveries(const Transaction& transaction, Effect& effect, TimeSpan now,
-                                Buffer& out) {
+bool Coordinator::ReleaseExpired(Transaction& transaction, UnixMs now) {
+  if (transaction.FirstDeadline() + kSkewMax <= std::exchange(transaction.released_at_, now))
+    return false;
+  for (uint32_t part = 0; part < transaction.parts_.size(); ++part) {
+    if (transaction.FirstDeadlineOf(part) <= now) Release(transaction, part);
+  }
+  return true;
+}
+
+bool Coordinator::PutDeliveries(const Transaction& transaction, Effect& effect, Buffer& out) {
   out.Clear();
   Spread::SortMutations(effect);
   for (uint32_t part = 0; part < transaction.parts_.size(); ++part) {
     operations_.Clear();
-    transaction.PutFinish(part, effect, now, operations_);
+    transaction.PutFinish(part, effect, operations_);
     delivery_.Clear();
     Encode(delivery_, log::Delivery{transaction.parts_[part].intent, transaction.origin_.own_key,
                                     operations_.view()});

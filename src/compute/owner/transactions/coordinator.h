@@ -18,7 +18,8 @@ namespace weir::owner {
 // they decide. The write path does the deciding.
 //
 // Invariants:
-//   1. A transaction is decided only while it has a vote for each part, whose intent is still open.
+//   1. A transaction is decided only while it has a vote for each part, whose intent is still open,
+//      and which shows no key whose deadline the home's time has reached.
 //   2. An intent is finished with changes only by its delivery, once that has committed. The
 //      delivery stays in the log until the part says that its close has committed.
 //   3. It is finished without a delivery only once it can have none: this owner has given it up, or
@@ -62,6 +63,7 @@ class Coordinator final : Messenger::Listener {
     Instant voted_at_;
     Duration patience_{};
     bool was_slow_ = false;
+    UnixMs released_at_ = 0;  // The home's time when a vote was last found to have expired.
     Instant last_use_ = Instant::min();
     rpc::Code failure_ = rpc::Code::kOk;
     std::string detail_;
@@ -82,10 +84,12 @@ class Coordinator final : Messenger::Listener {
   void Begin(Transaction& transaction, uint64_t tag, Intake::Ticket ticket);
   // If not, it has failed or may be decided.
   bool Waits(const Transaction& transaction) const;
+  // Has the parts vote again whose keys have a deadline up to `now`, the home's time. False if one
+  // has been asked well after that deadline already, so that its clocks must be behind the home's.
+  [[nodiscard]] bool ReleaseExpired(Transaction& transaction, UnixMs now);
   // Replaces `out` by its deliveries, for a log::Entry, and leaves the effect only the home's
   // mutations. False if they are too large.
-  [[nodiscard]] bool PutDeliveries(const Transaction& transaction, Effect& effect, TimeSpan now,
-                                   Buffer& out);
+  [[nodiscard]] bool PutDeliveries(const Transaction& transaction, Effect& effect, Buffer& out);
   // Those have just been logged.
   void OnDecided(Transaction& transaction);
 

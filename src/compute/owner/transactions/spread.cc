@@ -10,7 +10,7 @@ namespace {
 
 using Kind = Operation::Kind;
 
-// A part needs no values to write. It must read a watched key, whose deadline the home judges.
+// A part needs no values to write. It must read a watched key, which may have expired.
 Operation ForPart(Operation step) {
   step.value = {};
   if (wire::UsesWatch(step) && !wire::ReadsKey(step)) step.report = Operation::Report::kPresence;
@@ -82,36 +82,33 @@ bool Spread::TakeVote(size_t part, const wire::Vote& vote) {
   return reader.done();
 }
 
-bool Spread::ClocksClash(const Effect& effect, TimeSpan clocks, UnixMs logged_time) const {
-  const auto ends_early_here = [&](const Values::Entry& entry) {
-    const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline;
-    return clocks.earliest < deadline && deadline <= logged_time;
-  };
-  const auto ends_early_there = [&](const log::Mutation& mutation) {
+UnixMs Spread::FirstDeadlineIn(std::span<const Values::Entry> entries) const {
+  UnixMs first = UINT64_MAX;
+  for (const Values::Entry& entry : has_deadlines_ ? entries : entries.first(0)) {
+    if (const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline; deadline != 0)
+      first = std::min(first, deadline);
+  }
+  return first;
+}
+
+bool Spread::ClocksClash(const Effect& effect, TimeSpan clocks) const {
+  return std::ranges::any_of(effect.mutations, [&](const log::Mutation& mutation) {
     return clocks.latest < mutation.deadline && mutation.deadline <= parts_time_ &&
            GroupOf(mutation.key) != GroupOf(steps_.front().key);
-  };
-  return (has_deadlines_ && std::ranges::any_of(values_.entries(), ends_early_here)) ||
-         std::ranges::any_of(effect.mutations, ends_early_there);
+  });
 }
 
 void Spread::SortMutations(Effect& effect) {
   std::ranges::sort(effect.mutations, {}, &log::Mutation::key);
 }
 
-void Spread::PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const {
+void Spread::PutFinish(size_t part, const Effect& effect, Buffer& out) const {
   const size_t size_before = out.size();
   const std::span<const Values::Entry> values = ValuesOf(part, values_.entries());
   const auto is_shared = [&](std::string_view key) {
     const auto entry = std::ranges::lower_bound(values, key, {}, &Values::Entry::key);
     return entry != values.end() && entry->foreign.is_shared && entry->key() == key;
   };
-  // The home has seen these expire, so nobody may see them again. That holds if it fails too.
-  for (const Values::Entry& entry : has_deadlines_ ? values : values.first(0)) {
-    const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline;
-    if (deadline != 0 && deadline <= now.earliest)
-      wire::EncodeOperation(out, StepFor({entry.key()}));
-  }
   // A group's keys are adjacent, and its name sorts first.
   const std::string_view group = GroupOf(KeyOf(part));
   for (auto next = std::ranges::lower_bound(effect.mutations, group, {}, &log::Mutation::key);

@@ -16,6 +16,7 @@ namespace weir::owner {
 // have told of their keys. The home is the group of the first step, and the others are its parts.
 //
 // A part only locks and reads. The home evaluates all steps, and hands each part the result.
+// It never takes a part's key for expired: only that range's logged time ends a key.
 class Spread {
  public:
   // Requires valid steps, and the operations that they were decoded from. It keeps a copy.
@@ -37,11 +38,16 @@ class Spread {
   // The rest requires all votes.
   const Values& values() const { return values_; }
   bool has_deadlines() const { return has_deadlines_; }
-  // Whether wrong clocks have moved the time of the home, or of a part, past a deadline that the
-  // other has yet to reach. A live key would then be gone at once.
-  bool ClocksClash(const Effect& effect, TimeSpan clocks, UnixMs logged_time) const;
-  // The operations of its Finish, given the effect of all steps at that time.
-  void PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const;
+  // Of the keys that the parts found alive, or that one did. UINT64_MAX if none has any.
+  UnixMs FirstDeadline() const { return FirstDeadlineIn(values_.entries()); }
+  UnixMs FirstDeadlineOf(size_t part) const {
+    return FirstDeadlineIn(ValuesOf(part, values_.entries()));
+  }
+  // Whether wrong clocks have moved the time of a part past a deadline that the effect sets there,
+  // and that the home has yet to reach. The key would then be gone at once.
+  bool ClocksClash(const Effect& effect, TimeSpan clocks) const;
+  // The operations of its Finish, given the effect of all steps.
+  void PutFinish(size_t part, const Effect& effect, Buffer& out) const;
   // Must come before that.
   static void SortMutations(Effect& effect);
   // Leaves only the home's mutations.
@@ -54,6 +60,7 @@ class Spread {
     uint16_t values_end = 0;
   };
 
+  UnixMs FirstDeadlineIn(std::span<const Values::Entry> entries) const;
   Part Before(size_t part) const { return part == 0 ? Part{} : parts_[part - 1]; }
   std::span<const Operation* const> StepsOf(size_t part) const {
     return {by_part_.data() + Before(part).steps_end, by_part_.data() + parts_[part].steps_end};
@@ -79,7 +86,7 @@ class Spread {
 bool IsValid(const wire::IntentCall& call, std::span<const Operation> steps);
 
 // At a part: adds to a wire::Vote's keys those that the steps read. A value is gone if the range's
-// time has reached its deadline. Whether it has passed otherwise is for the home to say.
+// time has reached its deadline.
 void PutVote(std::span<const Operation> steps, const Values& values, const Demand& demand,
              Watches& watches, UnixMs logged_time, Buffer& out);
 

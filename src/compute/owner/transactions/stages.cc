@@ -162,7 +162,42 @@ std::optional<Writes::Stage> Writes::HeedTransactions(Group& batch) {
   return Stage::kDeciding;
 }
 
+std::optional<Writes::Stage> Writes::ExpireKeys(Group& batch, const Demand& demand) {
+  const auto last_deadline_up_to = [&](UnixMs time) {
+    UnixMs last = 0;
+    for (const Demand::Key& key : demand.keys) {
+      const Values::Entry* entry = batch.values().Find(key.key);
+      const UnixMs deadline = entry != nullptr ? entry->Get().value_or(Excerpt{}).deadline : 0;
+      if (deadline <= time) last = std::max(last, deadline);
+    }
+    return last;
+  };
+  if (!time_.has_deadlines() || last_deadline_up_to(UINT64_MAX) <= log_.state().time)
+    return std::nullopt;
+  const Moment queued = batch.undecided().queued;
+  const std::optional<TimeSpan> clocks = time_.clocks().Since(queued);
+  if (!clocks) {
+    AwaitClocks(batch, queued);
+    return Stage::kAwaitsClocks;
+  }
+  const TimeSpan now = time_.At(*clocks);
+  const UnixMs passed = last_deadline_up_to(now.earliest);
+  if (time_.Reach(passed, now)) return std::nullopt;
+  return AwaitTime(batch, passed, now);
+}
+
+Writes::Stage Writes::VoteAgain(Group& batch, UnixMs now) {
+  const Attempt& write = batch.undecided();
+  if (!coordinator_.ReleaseExpired(*write.across, now)) {
+    TurnAway(write, Code::kBusy, Refusal::kClocks);
+  } else if (Kept waiting = TakeAside(batch)) {
+    siding_.Add(std::move(waiting));
+  }
+  return Stage::kDeciding;
+}
+
 Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
+  if (const std::optional<Stage> next = ExpireKeys(batch, demand)) return *next;
   const Attempt& write = batch.undecided();
   const wire::IntentCall call = write.call();
   Buffer& keys = shared_.bodies;

@@ -12,9 +12,9 @@
 
 namespace weir::owner {
 
-// Where a range's writes wait for a lock, for their parts' votes, or for a write here that they
-// must follow. They may not do so in their group's queue, as what they wait for has to pass through
-// that.
+// Where a range's writes wait for a lock, for their parts' votes, for the end of a stop of the
+// time, or for a write here that they must follow. They may not do so in their group's queue, as
+// what they wait for has to pass through that.
 //
 // A write is known here, by its tag, from its first wait until it ends.
 class Siding {

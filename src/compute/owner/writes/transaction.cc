@@ -129,8 +129,7 @@ class Evaluation {
       return watches_.IsUnchanged(step.key, step.watch) &&
              !HasPassed(watches_.DeadlineOf(step.key));
     }
-    return step.watch != 0 && step.watch == entry->foreign.watch &&
-           !HasPassed(entry->Get().value_or(Excerpt{}).deadline);
+    return step.watch != 0 && step.watch == entry->foreign.watch;
   }
 
   std::optional<Excerpt> Current(const Operation& step, std::optional<Written> written) const {

@@ -157,8 +157,10 @@ std::span<const log::Mutation> Writes::MutationsOf(const Attempt& write) {
 }
 
 bool Writes::NeedsClocks(const Attempt& write) const {
-  return write.role == Attempt::Role::kWrite && (time_.has_deadlines() || write.sets_deadlines() ||
-                                                 (write.across && write.across->has_deadlines()));
+  if (write.role != Attempt::Role::kWrite)
+    return write.role == Attempt::Role::kPrepare && time_.has_deadlines();
+  return time_.has_deadlines() || write.sets_deadlines() ||
+         (write.across && write.across->has_deadlines());
 }
 
 void Writes::OnProgress() {
@@ -680,6 +682,8 @@ Writes::Stage Writes::Decide(Group& batch) {
   if (NamesDeadlineBetween(write.all_steps(), clocks->latest, logged_time))
     return turn_away(Refusal::kClocks);
   const TimeSpan now = time_.At(*clocks);
+  if (write.across && write.across->FirstDeadline() <= now.earliest)
+    return VoteAgain(batch, now.earliest);
   LongWrite* const delegated =
       write.long_write && !write.long_write->uses_watches ? write.long_write.get() : nullptr;
   // While the worker had it, a reader may have seen one of its keys expire.
@@ -702,9 +706,9 @@ Writes::Stage Writes::Decide(Group& batch) {
   Effect effect =
       Evaluate(write.all_steps(), batch.values(), keys_.watches(), now, std::move(shared_.outcomes),
                write.across ? &write.across->values() : nullptr);
-  if (write.across && write.across->ClocksClash(effect, *clocks, logged_time))
+  if (write.across && write.across->ClocksClash(effect, *clocks))
     return turn_away(Refusal::kClocks);
-  if (write.across && !coordinator_.PutDeliveries(*write.across, effect, now, shared_.bodies)) {
+  if (write.across && !coordinator_.PutDeliveries(*write.across, effect, shared_.bodies)) {
     Fail(write, Code::kTooLarge, Coordinator::kDeliveriesTooLarge);
     return Stage::kDeciding;
   }
@@ -735,17 +739,23 @@ void Writes::AwaitClocks(Group& batch, Moment since) {
   batches->push_back(&batch);
 }
 
+// The reader who has stopped the time may be waiting for a Finish in this group's queue.
+Writes::Stage Writes::AwaitTime(Group& batch, UnixMs deadline, TimeSpan now) {
+  if (Kept waiting = TakeAside(batch)) {
+    const uint64_t tag = siding_.Add(std::move(waiting)).tag;
+    time_.CommitPastStops(deadline, now,
+                          lifetime_.Guard([this, tag](bool /*committed*/) { siding_.Wake(tag); }));
+  }
+  return Stage::kDeciding;
+}
+
 Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now) {
   Attempt& write = batch.undecided();
   if (effect.lengthens_life) {
     TurnAway(write, Code::kBusy, Refusal::kLife);
     return Stage::kDeciding;
   }
-  if (!time_.Reach(effect.passed, now)) {
-    time_.Pause(
-        lifetime_.Guard([this, &batch](bool /*goes_on*/) { Resume(batch, Stage::kAwaitsTime); }));
-    return Stage::kAwaitsTime;
-  }
+  if (!time_.Reach(effect.passed, now)) return AwaitTime(batch, effect.passed, now);
   if (!HasRoomForResult(write, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return Stage::kDeciding;

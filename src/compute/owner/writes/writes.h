@@ -36,7 +36,8 @@ namespace weir::owner {
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 //
 // A transaction across groups takes this path once at its home, and twice in each other group: as a
-// Prepare, and as a Finish. Whatever must wait for a lock or a vote does so on the Siding.
+// Prepare, and as a Finish. Whatever must wait for a lock, a vote or a reader's stop of the time
+// does so on the Siding.
 class Writes final : Siding::Host {
   struct Group;
 
@@ -90,7 +91,6 @@ class Writes final : Siding::Host {
     kAwaitsClocks,
     kAwaitsWorker,
     kAwaitsPace,
-    kAwaitsTime,
     kAwaitsRoom,
   };
 
@@ -172,6 +172,7 @@ class Writes final : Siding::Host {
   // Of the first undecided write. Returns kDeciding, unless the batch must pause.
   Stage Decide(Group& batch);
   void AwaitClocks(Group& batch, Moment since);
+  Stage AwaitTime(Group& batch, UnixMs deadline, TimeSpan now);
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);
   Stage LogAndReuse(Group& batch, Effect&& effect, TimeSpan now);
   void EndBatch(Group& batch);
@@ -192,6 +193,10 @@ class Writes final : Siding::Host {
   Demand DemandOf(Attempt& write, const Values& values) const;
   // Nothing if the write may go on to be evaluated.
   std::optional<Stage> HeedTransactions(Group& batch);
+  // Of a Prepare. Nothing once the log's time has reached all its keys' deadlines that have passed.
+  std::optional<Stage> ExpireKeys(Group& batch, const Demand& demand);
+  // For a transaction whose votes show a key that should be gone by `now`.
+  Stage VoteAgain(Group& batch, UnixMs now);
   Stage Open(Group& batch, const Demand& demand);
   Stage Close(Group& batch);
   void LogLinked(const Attempt& write, log::Entry entry, std::span<const log::Mutation> mutations);

@@ -27,6 +27,9 @@ Operation Increment(std::string_view key) {
 Operation Floor(std::string_view key) {
   return {.kind = Kind::kCheck, .key = key, .condition = Condition::kAtLeast, .expected = "0"};
 }
+Operation Present(std::string_view key) {
+  return {.kind = Kind::kCheck, .key = key, .condition = Condition::kPresent};
+}
 // From "x" to "a", which is its home.
 Steps Payment(int64_t amount) { return {Add("x", -amount), Floor("x"), Add("a", amount)}; }
 
@@ -100,6 +103,26 @@ class Intents : public Scenario {
   // For all that it can tell, its range may have another owner.
   void CutFirstNodeOffFromMemory() {
     for (const size_t index : {0, 1, 2}) scene_.CutOffFromCompute(index, 1h);
+  }
+
+  // Returns the deadline that they share.
+  UnixMs PutExpiring(const std::vector<std::string_view>& keys, Duration ttl) {
+    Steps steps;
+    for (const std::string_view key : keys) {
+      steps.push_back({.kind = Kind::kPut,
+                       .key = key,
+                       .value = "1",
+                       .expiry = Operation::Expiry::kAfter,
+                       .expiry_ms = ttl / 1ms});
+    }
+    steps.push_back({.key = keys.back(), .report = Operation::Report::kExpiry});
+    std::vector<Outcome> outcomes;
+    EXPECT_EQ(scene_.Write(steps, &outcomes), Code::kOk);
+    return outcomes.at(keys.size()).expires_at_ms;
+  }
+  // Of the first node's range, by a reader that never returns.
+  void StopTimeBefore(UnixMs deadline) {
+    ASSERT_TRUE(scene_.Call(wire::Hold{.key = "a", .stop = {.time = deadline - 1, .reader = 1}}));
   }
 
   size_t CountLeft() const {
@@ -478,6 +501,57 @@ TEST_F(Intents, APartsKeyKeepsItsDeadlineAndItsWatch) {
   EXPECT_EQ(scene_.Write(guarded), Code::kCheckFailed);
   EXPECT_EQ(scene_.Get("x"), "no value");
   EXPECT_EQ(scene_.Get("a"), "3");
+}
+
+TEST_F(Intents, AKeyThatAnotherHomeReadsExpiresOnlyWithItsRangesTime) {
+  const UnixMs deadline = PutExpiring({"b{g}1", "b{g}2"}, 50ms);
+  StopTimeBefore(deadline);
+  scene_.Pass(10ms);
+  const Call& check = Begin({Present("b{g}1"), Add("x", 1)});
+  for (int count = 0; count < 500 && !check.code; ++count) scene_.Pass(1ms);
+  EXPECT_EQ(check.code, Code::kCheckFailed);
+  EXPECT_GE(first_log_->state().time, deadline);
+}
+
+TEST_F(Intents, APartVotesAgainIfItsKeyExpiresBeforeTheDecision) {
+  const UnixMs deadline = PutExpiring({"b", "y"}, 30ms);
+  scene_.Pass(10ms);
+  const Call& check = Begin({{.kind = Kind::kCheck, .key = "y", .condition = Condition::kAbsent},
+                             Present("b"),
+                             Add("y", 1)});
+  while (CountLeft() == 0) scene_.Pass(10us);
+  scene_.CutOff(scene_.compute(0), scene_.compute(1), 50ms);
+  scene_.Pass(200ms);
+  EXPECT_EQ(check.code, Code::kCheckFailed);
+  EXPECT_GE(first_log_->state().time, deadline);
+}
+
+TEST_F(Intents, AWatchOfAKeyThatHasExpiredUnseenHolds) {
+  PutExpiring({"x"}, 20ms);
+  scene_.Pass(50ms);
+  std::vector<Outcome> outcomes;
+  ASSERT_EQ(scene_.Write({{Kind::kWatch, "x"}, Add("a", 1)}, &outcomes), Code::kOk);
+  EXPECT_EQ(scene_.Write({{.kind = Kind::kCheck,
+                           .key = "x",
+                           .condition = Condition::kUnchanged,
+                           .watch = outcomes.at(0).watch},
+                          Add("a", 1)}),
+            Code::kOk);
+}
+
+TEST_F(Intents, AFinishPassesAWriteThatWaitsForAStoppedTime) {
+  StopTimeBefore(PutExpiring({"b{g}limit"}, 50ms));
+  scene_.Pass(10ms);
+  ASSERT_EQ(Send({.intent = 7, .own_key = "x", .number = uint64_t{1} << 62}, Add("b{g}cash", 1)),
+            rpc::Code::kOk);
+  const Call& stopped = Begin({Increment("b{g}limit")});
+  scene_.Pass(20ms);
+  EXPECT_EQ(Send({.kind = wire::IntentCall::Kind::kFinish, .intent = 7}, Add("b{g}cash", 1)),
+            rpc::Code::kOk);
+  EXPECT_EQ(stopped.code, std::nullopt);
+  scene_.Pass(500ms);
+  EXPECT_EQ(stopped.code, Code::kOk);
+  EXPECT_EQ(scene_.Get("b{g}limit"), "1");
 }
 
 TEST_F(Intents, ALateOneIsRefusedOnlyIfAnotherHasUsedAPartsKey) {

@@ -1,0 +1,26 @@
+# Expiry in transactions across groups
+
+**A key expires only by its own range's logged time. A part logs that time before it votes, and a home that finds a vote out of date has the part vote again.**
+
+## The problem
+
+A vote shows a key with its deadline, and the decision comes a commit later. At first the home judged that deadline, and delivered an erasure. That was a second way for a key to expire, which readers and watches [did not know of](bugs/a-home-expires-another-ranges-key.md).
+
+## The options
+
+They were weighed on paper, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| The Finish carries the time that the home saw, and the part logs it. | It must break a reader's stop, so that the reader begins again. One range's wrong clocks would move another's time for good. The watch would still begin with the old deadline. |
+| The part logs its time before it votes, and the home believes the vote. | A transaction could see its home's key gone and a part's twin alive, or keep a key alive that a reader had outlived. |
+| A range's time stops below the deadline of a locked key. | One slow transaction would hold up every later deadline. |
+| **The part logs its time, and the home releases a vote whose key has expired since.** | The home has no way to end a key. Releasing a part and asking it again existed already, for deadlocks. |
+
+The home reads its clocks after the last vote has come. So with right clocks, every deadline that a part has logged has passed for the home too, and the transaction sees all keys as of the home's time.
+
+## What it costs
+
+- A Prepare that reads a key with a deadline waits for the replicas' clocks. It asks for them together with its lookups.
+- A transaction that a deadline passes between a vote and the decision takes two more commits. That counts as an abort.
+- If the part's clocks are behind the home's, that repeats until they have caught up. Beyond 100 ms the transaction is refused as `clocks`. Before, the home's clocks ended the key early.
