@@ -138,7 +138,7 @@ Reads<wire::Lookup>::Done ServedRange::CheckingUnexpired(Item to) {
 void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   if (request.at == wire::kLatest && locks().Hides(request.key))
-    return AwaitLocks(to, request, {.keys = {{{.key = request.key}}}}, pass);
+    return AwaitLocks(to, request, {.keys = {{.key = request.key}}}, pass);
   lookups.Add();
   ++lane_.totals.reads;
   load_.CountRead(request.key);
@@ -394,7 +394,7 @@ Descriptor ServedRange::Split(std::string_view key, bool reserved) {
   Descriptor child = log_.range();
   child.id = lane_.loop.Random() | RangeId{1} << 63;
   child.bounds.start = key;
-  const log::ByIntent<log::Intent> intents = log_.state().intents;
+  const log::Intents intents = log_.state().intents;
   log_.Append(log::Kind::kSplit, log::Split{key, child.id, reserved});
   log_.MarkUrgent();
   holds_.OnSplit(child.bounds.end);

@@ -26,7 +26,7 @@ struct RangeState {
   Descriptor range;
   History history;
   RetryTable retries;
-  ByIntent<Intent> intents;
+  Intents intents;
   ByIntent<Delivery> deliveries;
   Identities identities;
   std::vector<Pin> pins;  // Each inside the range's bounds.
@@ -77,6 +77,7 @@ struct RangeState {
   [[nodiscard]] bool NoteLinked(const Entry& entry);
   // And for each mutation.
   void Note(const Mutation& mutation) {
+    intents.OnWritten(mutation.key, mutation.value);
     erased = erased || !mutation.value || mutation.deadline != 0;
     if (mutation.deadline <= time) return;
     deadline_min =

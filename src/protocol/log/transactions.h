@@ -32,6 +32,7 @@ struct Lock {
   int64_t amount = 0;
   int64_t floor = INT64_MIN;
   int64_t ceiling = INT64_MAX;
+  int64_t value = 0;  // When the lock is taken, without the additions that are open.
 
   void PutTo(Writer& out) const;
   [[nodiscard]] bool GetFrom(Reader& in);
@@ -124,6 +125,38 @@ class ByIntent {
  private:
   absl::flat_hash_map<IntentId, std::string> values_;
   size_t bytes_ = 0;
+};
+
+// A range's intents, and the present value of each counter that one of them adds to. So a close
+// reads no key, and no damage to the stored values can keep it from being logged.
+class Intents : ByIntent<Intent> {
+ public:
+  using ByIntent::At, ByIntent::BytesAt, ByIntent::Find, ByIntent::Has;
+  using ByIntent::bytes, ByIntent::empty, ByIntent::ids, ByIntent::size;
+
+  std::optional<Intent> Add(std::string_view bytes);
+  bool Remove(IntentId id);
+  void KeepOnly(const Bounds& keys);
+  // For each mutation in the log.
+  void OnWritten(std::string_view key, std::optional<std::string_view> value) {
+    if (!counters_.empty()) Follow(key, value);
+  }
+  // Nothing if no intent adds to the key.
+  std::optional<int64_t> ValueOf(std::string_view key) const;
+
+  void PutTo(Writer& out) const;
+  [[nodiscard]] bool GetFrom(Reader& in);
+
+ private:
+  struct Counter {
+    int64_t value = 0;
+    uint32_t lock_count = 0;
+  };
+
+  void Follow(std::string_view key, std::optional<std::string_view> value);
+  std::vector<std::string> CounterKeys() const;  // In order.
+
+  absl::flat_hash_map<std::string, Counter> counters_;
 };
 
 }  // namespace weir::log

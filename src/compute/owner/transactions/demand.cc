@@ -54,7 +54,7 @@ bool Share(Steps steps, Demand::Key& key) {
 }
 
 Demand::Key KeyFor(Steps steps, const Values& values, bool may_skip) {
-  Demand::Key key{{.key = steps.front()->key, .mode = Mode::kWrite}};
+  Demand::Key key{.key = steps.front()->key, .mode = Mode::kWrite};
   const Values::Entry* entry = values.Find(key.key);
   const std::optional<Excerpt> value = entry != nullptr ? entry->Get() : std::nullopt;
   if (value && value->deadline != 0) return key;

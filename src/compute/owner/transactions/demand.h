@@ -19,9 +19,7 @@ struct Demand {
     kWrite,    // At the end of the log. It keeps no lock.
     kPrepare,  // Likewise, but it keeps them. So it lets older waiters go first.
   };
-  struct Key : log::Lock {
-    int64_t value = 0;  // For kAdd: without the additions that are open.
-  };
+  using Key = log::Lock;
 
   Kind kind = Kind::kRead;
   Rank rank = 0;  // Younger holders give way to it.

@@ -204,7 +204,7 @@ bool Locks::Take(const log::Lock& lock, const log::Intent& intent) {
   return true;
 }
 
-bool Locks::CanHoldAll(io::Loop& loop, const log::ByIntent<log::Intent>& intents) {
+bool Locks::CanHoldAll(io::Loop& loop, const log::Intents& intents) {
   Locks locks(loop, [] {});
   return std::ranges::all_of(intents.ids(), [&](log::IntentId id) {
     const log::Intent intent = intents.At(id);

@@ -41,7 +41,7 @@ class Locks {
   ~Locks();
 
   // Whether all can be open at once. If not, no owner can have logged them.
-  static bool CanHoldAll(io::Loop& loop, const log::ByIntent<log::Intent>& intents);
+  static bool CanHoldAll(io::Loop& loop, const log::Intents& intents);
 
   // If so, it has nothing to say to any request but a Prepare.
   bool empty() const { return keys_.empty(); }

@@ -242,11 +242,20 @@ Writes::Stage Writes::Close(Group& batch) {
     });
     return Stage::kDeciding;
   }
+  Values counters;
+  counters.Want(write.steps);
+  counters.Sort();
+  bool are_locked = true;
+  for (Values::Entry& counter : counters.entries()) {
+    const std::optional<int64_t> value = log_.state().intents.ValueOf(counter.key());
+    are_locked = are_locked && value.has_value();
+    counter.Set(std::to_string(value.value_or(0)));
+  }
   const UnixMs time = log_.state().time;
-  Effect effect = Evaluate(write.steps, batch.values(), keys_.watches(), {time, time},
-                           std::move(shared_.outcomes));
-  if (effect.failure != wire::Failure::kNone) {
-    Fail(write, Code::kDamaged, "a counter has changed under its lock");
+  Effect effect =
+      Evaluate(write.steps, counters, keys_.watches(), {time, time}, std::move(shared_.outcomes));
+  if (!are_locked || effect.failure != wire::Failure::kNone) {
+    Fail(write, Code::kInvalid, "the additions do not fit their intent");
     return Stage::kDeciding;
   }
   effect.outcomes.Clear();

@@ -101,6 +101,10 @@ struct Attempt : AttemptFields {
   }
   std::span<const Operation> all_steps() const { return across ? across->steps() : steps; }
 
+  // Those whose keys its batch must read. A Finish finds its counters among the log's intents.
+  std::span<const Operation> reading_steps() const {
+    return role == Role::kFinish ? steps.first(0) : steps;
+  }
   // A Finish frees keys, so it has the room that is kept for erasures.
   bool puts() const {
     return long_write ? long_write->puts : role != Role::kFinish && wire::HasPut(all_steps());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/base/numbers.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::owner {
@@ -89,6 +90,12 @@ void KeyStates::KeepSums(std::span<const Operation> steps, const Reading& own) {
     WEIR_CHECK(own.states_ == this);
     if (const auto value = own.values_->Find(step.key)->Get())
       counters_.Add(step.key, value->bytes, value->deadline);
+  }
+}
+
+void KeyStates::KeepSums(std::span<const log::Mutation> mutations) {
+  for (const auto& [key, value, deadline] : mutations) {
+    if (value && ParseInteger(*value)) counters_.Add(key, *value, deadline);
   }
 }
 

@@ -54,6 +54,8 @@ class KeyStates {
   void OnPhase(Position mark);
   // After OnLogged(): keeps the sums that the steps have made.
   void KeepSums(std::span<const Operation> steps, const Reading& own);
+  // The same for a delivery, which has no reading, and does not say which of its puts are sums.
+  void KeepSums(std::span<const log::Mutation> mutations);
   void OnCommit(Position commit) { recent_keys_.OnCommit(commit); }
 
   // The end of the last clear. Values that are read from before it would be wrong.

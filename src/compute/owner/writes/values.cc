@@ -71,6 +71,14 @@ void Values::Want(std::span<const Operation> steps, bool has_deadlines) {
   }
 }
 
+bool Values::KnowsAll(std::span<const Operation> steps) const {
+  return std::ranges::all_of(steps, [this](const Operation& step) {
+    const bool may_read = wire::ReadsKey(step) || step.kind == Operation::Kind::kWatch;
+    const Entry* entry = may_read ? Find(step.key) : nullptr;
+    return entry == nullptr || entry->known();
+  });
+}
+
 void Values::SortFrom(size_t first) {
   const std::span<Entry> rest = entries().subspan(first);
   if (rest.size() < 2) return;

@@ -82,6 +82,9 @@ class Values {
   // The same, where the first so many are sorted and have lower keys than the rest.
   void SortFrom(size_t first);
 
+  // Whether all that Want() has added for these steps is known.
+  bool KnowsAll(std::span<const Operation> steps) const;
+
   Entry* Find(std::string_view key);
   const Entry* Find(std::string_view key) const { return const_cast<Values*>(this)->Find(key); }
   std::span<Entry> entries() { return {entries_.data(), entries_.size()}; }

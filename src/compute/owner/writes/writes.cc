@@ -348,8 +348,9 @@ void Writes::Enqueue(Kept kept) {
 void Writes::ReadAhead(Group& group, const Attempt& write) {
   const Operation& step = write.steps.front();
   const bool is_in_next_batch = group.queue.size() - group.batch_size < kBatchKeyCountWanted;
-  if (write.steps.size() > 1 || !wire::ReadsKey(step) || Values::Entry(step).needs_bytes() ||
-      !is_in_next_batch || !log_.serving() || group.values().Find(step.key) != nullptr ||
+  if (write.reading_steps().size() != 1 || !wire::ReadsKey(step) ||
+      Values::Entry(step).needs_bytes() || !is_in_next_batch || !log_.serving() ||
+      group.values().Find(step.key) != nullptr ||
       keys_.recent_keys().MayHaveChanged(write.hash, log_.commit())) {
     return;
   }
@@ -530,7 +531,7 @@ void Writes::FormBatch(Group& batch) {
                          write->steps.size() > kBatchKeyCountWanted || write->long_write;
     if (batch.batch_size > 0 && is_full) break;
     has_deadlines = has_deadlines || write->sets_deadlines();
-    values.Want(write->steps, has_deadlines);
+    values.Want(write->reading_steps(), has_deadlines);
     if (values.entries().size() >= kBatchKeyCountWanted) values.Sort();
     ++batch.batch_size;
   }
@@ -587,8 +588,12 @@ void Writes::LookUp(const HashedKey& key, bool presence_only, Reads<wire::Lookup
 }
 
 void Writes::OnRead(Group& batch, Values::Entry& entry, const Reads<wire::Lookup>::Result& result) {
-  if (batch.failure == Code::kOk) batch.failure = result.code;
-  if (batch.failure == Code::kOk && !entry.known()) {
+  if (result.code == Code::kDamaged && batch.long_write() == nullptr) {
+    batch.has_damage = true;
+  } else if (batch.failure == Code::kOk) {
+    batch.failure = result.code;
+  }
+  if (batch.failure == Code::kOk && result.code == Code::kOk && !entry.known()) {
     const auto& [value, omitted_size, deadline, at] = result.reply;
     value && !entry.needs_bytes() ? entry.SetSize(omitted_size, deadline)
                                   : entry.Set(value, deadline);
@@ -633,6 +638,8 @@ void Writes::Resume(Group& batch, Stage from) {
       Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
     } else if (batch.failure != Code::kOk) {
       TurnAway(write, batch.failure, batch.why);
+    } else if (batch.has_damage && !batch.values().KnowsAll(write.reading_steps())) {
+      TurnAway(write, Code::kDamaged, Refusal::kUnread);
     } else if (!siding_.empty() && siding_.KnowsPredecessorOf(write) && AwaitsPredecessor(write)) {
       if (Kept follower = TakeAside(batch)) siding_.AddFollower(std::move(follower));
     } else if (!RefuseIfOutOfPlace(write) && !RefuseIfLate(write)) {
@@ -657,6 +664,7 @@ void Writes::EndBatch(Group& batch) {
   batch.decided_count = batch.reads_started = 0;
   batch.value_memory = {};
   batch.failure = Code::kOk;
+  batch.has_damage = false;
   batch.why = Refusal::kUnread;
   batch.Move(Stage::kDeciding, Stage::kDue);
   due_groups_.push_back(&batch);
@@ -778,7 +786,8 @@ Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now
     Log(write, effect.mutations, effect.outcomes.view());
   } else {
     Log(write, effect.mutations, effect.outcomes.view(), &batch.reading);
-    keys_.KeepSums(write.steps, batch.reading);
+    write.role == Attempt::Role::kFinish ? keys_.KeepSums(effect.mutations)
+                                         : keys_.KeepSums(write.steps, batch.reading);
   }
   CountResults();
   if (effect.failure == wire::Failure::kCheck) {

@@ -112,6 +112,7 @@ class Writes final : Siding::Host {
     Stage stage = Stage::kDue;
     rpc::Code failure = rpc::Code::kOk;
     Refusal why = Refusal::kUnread;
+    bool has_damage = false;  // It fails only the writes that need a value which is unknown.
     // This batch: how many of the queue it covers, and the values that they need. Those point into
     // the writes, which therefore stay until the batch is over.
     uint32_t batch_size = 0;
