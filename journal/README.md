@@ -18,6 +18,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Witnesses in the pool](witness-design.md)
 - [Transactions across groups](transactions.md)
 - [Checking transactions](checking-transactions.md)
+- [Expiry in transactions across groups](expiry-across-groups.md)
 - [One record of a key](one-record-of-a-key.md)
 
 ## Reads and snapshots
@@ -57,6 +58,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Dump and restore](backup.md)
 - [Continuous backup](continuous-backup.md)
 - [A secondary cluster](secondary-cluster.md)
+- [One check for a promotion](one-check-for-a-promotion.md)
 - [Readiness, and times in the feed](readiness-and-times.md)
 - [A steady time that outlasts a restart](steady-time.md)
 - [A time to live without a round trip](presumed-lives.md)
