@@ -1,10 +1,14 @@
 """A backup outlasts trouble that passes, and leaves no gap for it."""
 
+import re
+import shutil
 import signal
 
 import pytest
 
+from cluster import weir
 from continuous import Backup, last_point
+from test_backup_verdicts import fast_clock
 from waiting import wait_until
 
 pytestmark = pytest.mark.long_lease
@@ -38,3 +42,19 @@ def test_it_waits_for_etcd_and_ignores_sighup(cluster, tmp_path):
         cluster.start("etcd-0")
         backup.next_point()
         assert backup.said("no point of the last 1 ?min")
+
+
+def test_points_rise_after_a_fast_clock_although_their_files_have_gone(cluster, tmp_path):
+    backup = Backup(cluster, tmp_path / "backup")
+    with fast_clock(tmp_path), backup.running():
+        backup.next_point()
+    ahead = last_point(backup.folder)
+    shutil.rmtree(backup.folder / "points")
+    with backup.running():
+        wait_until(lambda: last_point(backup.folder) > ahead, pause=0.3)
+
+
+def test_a_dump_takes_a_url_in_capitals_and_gives_its_time_as_until_takes_it(shared_cluster):
+    url = shared_cluster.node("etcd-0")["address"].upper()
+    assert re.search(r"as of [-\d]{10}T[:\d]{8}Z",
+                     weir("dump", "/dev/null", "--etcd-endpoints", url).stderr)

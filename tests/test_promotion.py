@@ -98,6 +98,10 @@ def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster
     assert everything(secondary.patient()) == {b"a": b"old"}
 
     secondary.run("demote", "--to-follow", folder)
+    # Neither waits for a cluster that has no point to show, and takes no write.
+    assert "read-only" in refusal(secondary.run("restore", folder, "--patience=1h", check=False))
+    assert "has been demoted" in secondary.run(
+        "bench", "--keys=1000", "--patience=1h", check=False).stderr
     with following:
         wait_until(lambda: shown_point(secondary))
     shutil.rmtree(folder)
@@ -105,3 +109,20 @@ def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster
         secondary.run("promote", folder, "--without-primary", check=False))
     secondary.run("promote", "--as-is")
     assert secondary.patient().get("a") == b"new" and secondary.patient().set("a", "own")
+
+
+def test_a_follower_takes_up_a_new_secret(primary, new_cluster, tmp_path):
+    secondary = new_cluster
+    secondary.up(compute=1, tls=True)
+    old = secondary.credential("secret")
+    with Backup(primary, tmp_path / "backup").running() as backup, \
+            following_of(backup, secondary) as following:
+        catch_up(secondary)
+        logs = [following.log, *secondary.dir.glob("logs/[cm]*-?.log")]
+        for step, text in enumerate([f"{old}\nalso: new", f"new\nalso: {old}", "new"], 1):
+            (secondary.tls / "secret").write_text(text)
+            wait_until(lambda: all(log.read_text().count("read the changed --secret-file") >= step
+                                   for log in logs))
+        secondary.kill("compute-0")
+        secondary.start("compute-0")
+        catch_up(secondary)

@@ -173,7 +173,14 @@ Summary Restore(const control::Access& access, const Options& options, WorkerPoo
   WEIR_TRY(target.status());
   // Once it knows the nodes, it can do without etcd.
   control::StatusReader reader(access);
-  WEIR_TRY(reader.Read().status());
+  const absl::StatusOr<control::ClusterStatus> status = reader.Read();
+  WEIR_TRY(status.status());
+  // --resume can still compare one that has keys to show.
+  if (const std::optional<log::Phase>& phase = status->secondary;
+      phase && (!options.resume || (phase->follows() && phase->point.empty()))) {
+    return absl::FailedPreconditionError(
+        "the cluster is read-only, as it is a secondary or has been demoted; see `weir promote`");
+  }
   if (!options.resume) WEIR_TRY(CheckEmpty(*target, options.keys, worker_pool));
   const absl::StatusOr<Contents> contents = source->Check();
   WEIR_TRY(contents.status());

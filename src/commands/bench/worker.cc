@@ -1,5 +1,7 @@
 #include "commands/bench/worker.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -18,6 +20,7 @@ constexpr size_t kPassWindows = 4;
 constexpr Duration kRetryPause = 5ms;
 // Longer than a client waits for an owner, so that a write it is about to refuse is not unknown.
 constexpr Duration kPatienceWhenStopped = 3s;
+constexpr size_t kMessageSizeMax = 300;
 
 }  // namespace
 
@@ -154,9 +157,10 @@ void Worker::OnPassAnswer(const Request& request, const Status& status) {
   if (status.ok()) return passed_count_.Add();
   retries_.push_back(request);
   resume_at_ = Now() + kRetryPause;
-  const std::string message = Printable(status.message);
-  pass_failure_ = status.code == Status::Code::kInvalid ? absl::InvalidArgumentError(message)
-                                                        : absl::UnavailableError(message);
+  const std::string message =
+      absl::CHexEscape(std::string(status.message.substr(0, kMessageSizeMax)));
+  const bool lasts = status.code == Status::Code::kInvalid || status.code == Status::Code::kDenied;
+  pass_failure_ = lasts ? absl::InvalidArgumentError(message) : absl::UnavailableError(message);
 }
 
 }  // namespace weir::bench

@@ -1,5 +1,6 @@
 #include "commands/cli/cluster_flags.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <fstream>
@@ -76,13 +77,14 @@ std::string NormalizeEndpoint(std::string& url) {
   if (url.find('@') != std::string::npos) {
     return "a URL must not hold a user or a password; etcd knows Weir by --etcd-cert-file";
   }
-  static const std::regex pattern(R"(((?:https?://)?(?:[\w.-]+|\[[\da-fA-F:]+\]):(\d{1,5}))/?)");
+  static const std::regex pattern(R"(((?:https?://)?(?:[\w.-]+|\[[\da-fA-F:]+\]):(\d{1,5}))/?)",
+                                  std::regex::icase);
   std::smatch match;
   if (url.size() > 300 || !std::regex_match(url, match, pattern) || stoi(match[2]) > UINT16_MAX) {
     // Not quoted, as it may be the part of a password that comes before a comma.
     return "one is not a URL like http://HOST:PORT or https://HOST:PORT";
   }
-  url = match.str(1);
+  url = absl::AsciiStrToLower(match.str(1));
   return "";
 }
 

@@ -44,9 +44,13 @@ absl::StatusOr<std::string> ClusterOf(const Folder& folder, const std::string& s
   return folder.Read<std::string>(names::kCluster);
 }
 
-// Returns the last point to which the share can be restored, or 0.
-absl::StatusOr<UnixMs> Inspect(const Folder& folder, const std::string& share,
-                               const std::string& cluster_id) {
+struct Found {
+  UnixMs whole_until = 0;  // The last point to which the share can be restored, or 0.
+  UnixMs reached = 0;      // By any share.
+};
+
+absl::StatusOr<Found> Inspect(const Folder& folder, const std::string& share,
+                              const std::string& cluster_id) {
   WEIR_TRY(folder.MakeFolder(""));
   const absl::StatusOr<Catalog> catalog = Catalog::Read(folder);
   WEIR_TRY(catalog.status());
@@ -54,7 +58,11 @@ absl::StatusOr<UnixMs> Inspect(const Folder& folder, const std::string& share,
   if (!catalog->HasOtherClusterThan(cluster_id)) {
     const absl::StatusOr<std::string> owner = ClusterOf(folder, share, cluster_id);
     WEIR_TRY(owner.status());
-    if (*owner == cluster_id) return catalog->LastPointOf(share);
+    if (*owner == cluster_id) {
+      const absl::StatusOr<UnixMs> whole_until = catalog->LastPointOf(share);
+      WEIR_TRY(whole_until.status());
+      return Found{*whole_until, catalog->Reached()};
+    }
   }
   return absl::FailedPreconditionError(folder.path() +
                                        " holds the backup of another cluster; did you mean `weir "
@@ -115,16 +123,16 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   WorkerPool workers(ended);
   const Folder folder(options.path, workers);
   const std::string share = names::Share(options.keys);
-  const absl::StatusOr<UnixMs> whole_until = Inspect(folder, share, target->cluster_id);
-  WEIR_TRY(whole_until.status());
+  const absl::StatusOr<Found> found = Inspect(folder, share, target->cluster_id);
+  WEIR_TRY(found.status());
   const absl::StatusOr<io::FileDescriptor> lock = Claim(folder, share);
   WEIR_TRY(lock.status());
   spdlog::info("backing up {} to {}", DescribeKeys(options.keys), folder.File(share).path);
   if (options.keep > 0ns)
     spdlog::info("--keep drops what no point of the last {} needs", FormatDuration(options.keep));
 
-  Points points(folder, share, *target, workers);
-  Recorder recorder(folder, *target, options, points, workers, *whole_until);
+  Points points(folder, share, found->reached, *target, workers);
+  Recorder recorder(folder, *target, options, points, workers, found->whole_until);
   const auto is_stopping = [&] { return !worker_pool.status().ok(); };
   const auto work = [&](size_t thread) {
     if (thread == 0) return points.KeepTaking();

@@ -12,9 +12,13 @@ constexpr size_t kKeptCount = 10min / Points::kPeriod;
 
 }  // namespace
 
-Points::Points(const Folder& folder, const std::string& share, const Target& target,
+Points::Points(const Folder& folder, const std::string& share, UnixMs reached, const Target& target,
                WorkerPool& worker_pool)
-    : folder_(folder), share_(share), worker_pool_(worker_pool), session_(target, worker_pool) {}
+    : folder_(folder),
+      share_(share),
+      reached_(reached),
+      worker_pool_(worker_pool),
+      session_(target, worker_pool) {}
 
 absl::StatusOr<Point> Points::Take() {
   const std::lock_guard lock(mutex_);
@@ -40,7 +44,7 @@ absl::StatusOr<Point> Points::TryToTake() {
   const auto files_now = List();
   WEIR_TRY(files_now.status());
   if (*files_now != *files) return absl::AlreadyExistsError("another point came first");
-  Point point{std::max(WallTime(), previous + 1), *std::move(cursor)};
+  Point point{std::max({WallTime(), previous + 1, reached_ + 1}), *std::move(cursor)};
   WEIR_TRY(folder_.WriteOnce(names::PointAfter(previous),
                              fmt::format("{}/draft-{}", names::kPoints, share_), Encoded(point)));
   if (point.time > WallTime() + kPeriod / 1ms) {

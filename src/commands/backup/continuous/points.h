@@ -23,8 +23,9 @@ class Points {
  public:
   static constexpr Duration kPeriod = 2s;
 
-  // `share` is this process's.
-  Points(const Folder& folder, const std::string& share, const Target& target,
+  // `share` is this process's. New points come after `reached`, even if the earlier ones' files
+  // have gone.
+  Points(const Folder& folder, const std::string& share, UnixMs reached, const Target& target,
          WorkerPool& worker_pool);
 
   // Adds a point whose instant lies within the call.
@@ -45,6 +46,7 @@ class Points {
 
   const Folder& folder_;
   const std::string share_;
+  const UnixMs reached_;
   WorkerPool& worker_pool_;
   std::mutex mutex_;  // For the session and the draft.
   Session session_;
