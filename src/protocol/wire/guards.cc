@@ -36,15 +36,28 @@ bool LeavesState(const Operation& change, const Operation& guard) {
   }
 }
 
-bool WritesOnlyAGuardsKey(Steps writes, const Guards& guards) {
-  const std::string_view key = writes.front().key;
-  return std::ranges::count(guards, key, &Operation::key) > 0 &&
-         std::ranges::all_of(writes, [&](auto& step) { return !Writes(step) || step.key == key; });
-}
-
 bool ExpiresAtOnce(const Operation& step, UnixMs now) {
   return SetsDeadline(step) &&
          std::cmp_less_equal(step.expiry_ms, step.expiry == Operation::Expiry::kAt ? now : 0);
+}
+
+bool TestsDeadline(const Operation& step) {
+  return step.condition >= Condition::kExpires && step.condition <= Condition::kExpiresLater;
+}
+
+// A guard names no deadline, so a second arrival may find another. That may decide only whether the
+// deadline is set again.
+bool WritesOnlyAGuardsKey(Steps writes, const Guards& guards, UnixMs now) {
+  const std::string_view key = writes.front().key;
+  const auto changes_value = [&](const Operation& step) {
+    return Writes(step) && (step.kind != Kind::kExpire || ExpiresAtOnce(step, now));
+  };
+  if (writes.size() > 1 && std::ranges::any_of(writes, TestsDeadline) &&
+      std::ranges::any_of(writes, changes_value)) {
+    return false;
+  }
+  return std::ranges::count(guards, key, &Operation::key) > 0 &&
+         std::ranges::all_of(writes, [&](auto& step) { return !Writes(step) || step.key == key; });
 }
 
 // What the writes do to one key.
@@ -100,7 +113,7 @@ std::string_view WhyUnguarded(Steps steps, UnixMs now) {
   }
   if (guards.empty()) return "each write needs the condition NX or IFEQ, on itself or on its EXEC";
   const Steps writes = steps.subspan(first, end - first);
-  if (WritesOnlyAGuardsKey(writes, guards) || SpendsAGuard(writes, guards, now)) return {};
+  if (WritesOnlyAGuardsKey(writes, guards, now) || SpendsAGuard(writes, guards, now)) return {};
   return "a transaction must change a key of its NX or IFEQ, with one plain command and no "
          "deadline that has passed, so that it cannot pass twice";
 }

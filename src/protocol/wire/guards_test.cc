@@ -40,5 +40,16 @@ TEST(Guards, ADeadlineThatHasPassedIsHarmlessElsewhere) {
   EXPECT_TRUE(IsGuarded({kAbsent, {kPut, "r"}, {.kind = kExpire, .key = "x", .expiry = kAfter}}));
 }
 
+TEST(Guards, AValueMayNotDependOnADeadlineThatTheTransactionChanges) {
+  const Operation equals{
+      .kind = kCheck, .key = "r", .condition = Operation::Condition::kEquals, .expected = "old"};
+  Operation unless_it_expires = Expiring(kExpire, kAfter, 0);
+  unless_it_expires.condition = Operation::Condition::kNeverExpires;
+  EXPECT_TRUE(IsGuarded({equals, unless_it_expires}));
+  EXPECT_FALSE(IsGuarded({equals, unless_it_expires, Expiring(kExpire, kNever, 0)}));
+  unless_it_expires.expiry_ms = 1000;
+  EXPECT_TRUE(IsGuarded({equals, unless_it_expires, Expiring(kExpire, kNever, 0)}));
+}
+
 }  // namespace
 }  // namespace weir::wire
