@@ -17,7 +17,7 @@ constexpr uint64_t kComputeLaneMemoryMin = 512 * kMiB;
 absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options) {
   const auto memory = BudgetForLanes(options, kComputeLaneMemoryMin, kComputeLaneMemory);
   WEIR_TRY(memory.status());
-  // The other eight parts are for the program, for what each connection and operation takes however
+  // The other six parts are for the program, for what each connection and operation takes however
   // modest it is, and for what the allocator keeps.
   const size_t part = *memory / options.lanes / 32;
   return ComputeBudgets{.memory = *memory,
@@ -27,7 +27,8 @@ absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options) {
                                   .log = 2 * part,
                                   .waiting_writes = part,
                                   .parked_calls = part,
-                                  .results = part}};
+                                  .results = part,
+                                  .uses = 2 * part}};
 }
 
 LaneCounts UsualLaneCounts(uint64_t core_count, const NodeOptions& options) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/base/fetch_ahead.h"
-#include "compute/owner/key_slots.h"
+#include "compute/owner/key_uses.h"
 #include "protocol/wire/batches.h"
 #include "protocol/wire/operations.h"
 
@@ -31,12 +31,12 @@ class Arrivals {
 
   // Calls `take(item, hash)`.
   template <class Take>
-  void ForEach(const KeySlots& slots, Take take) const {
+  void ForEach(const KeyUses& uses, Take take) const {
     size_t fetched_count = 0;
     for (size_t i = 0; i < arrivals_.size(); ++i) {
       if (i % kBurstSize == 0) {
         for (; fetched_count < std::min(i + kBurstSize + 2, arrivals_.size()); ++fetched_count)
-          slots.Prefetch(KeySlots::KeyOf(arrivals_[fetched_count].hash));
+          uses.Prefetch(arrivals_[fetched_count].hash);
       }
       take(arrivals_[i].item, arrivals_[i].hash);
     }
@@ -46,7 +46,7 @@ class Arrivals {
   // A batch is taken in one go, so a larger one would hold the lane up.
   static constexpr size_t kSizeMax = 4 * wire::kBatchSizeWanted;
   // A processor drops the prefetches beyond a few dozen.
-  static constexpr size_t kBurstSize = 16;
+  static constexpr size_t kBurstSize = 8;
 
   struct Arrival {
     typename Batch::Item item;

@@ -10,6 +10,7 @@
 #include "common/base/hash.h"
 #include "common/base/huge_pages.h"
 #include "common/base/prefetch.h"
+#include "compute/owner/uses/use.h"
 
 namespace weir::owner {
 
@@ -25,56 +26,11 @@ struct HashedKey {
   uint64_t hash = 0;
 };
 
-// A Redis connection.
-using Sender = uint64_t;
-// Anyone else. No two of its requests count as one sender's.
-inline constexpr Sender kNobody = 0;
-
-// The latest use of some keys, and the latest by any other sender than that one's. The second may
-// be rounded up. Senders are random, and are told apart by 40 bits.
-class Use {
- public:
-  void Note(Instant time, Sender sender) {
-    Set(std::max(last_, time), sender, IsLastBy(sender) ? other() : last_);
-  }
-  // Takes in the uses of other keys.
-  void Merge(const Use& more) {
-    Set(std::max(last_, more.last_), more.sender_, std::max(LastNotBy(more.sender_), more.other()));
-  }
-  Instant LastNotBy(Sender sender) const { return IsLastBy(sender) ? other() : last_; }
-
- private:
-  static constexpr uint64_t kSenderMask = (uint64_t{1} << 40) - 1;
-  static constexpr int64_t kNever = (1 << 24) - 1;
-  static constexpr int kStepShift = 14;  // A step is 16 microseconds.
-
-  static int64_t StepOf(Instant time) {
-    return (time.time_since_epoch().count() + (1 << kStepShift) - 1) >> kStepShift;
-  }
-  bool IsLastBy(Sender sender) const {
-    return sender != kNobody && (sender & kSenderMask) == sender_;
-  }
-  Instant other() const {
-    if (other_steps_ == kNever) return Instant::min();
-    return Instant(Duration((StepOf(last_) - static_cast<int64_t>(other_steps_)) << kStepShift));
-  }
-  void Set(Instant last, Sender sender, Instant other) {
-    last_ = last;
-    sender_ = sender & kSenderMask;
-    other_steps_ =
-        other == Instant::min() ? kNever : std::min(StepOf(last) - StepOf(other), kNever - 1);
-  }
-
-  Instant last_ = Instant::min();
-  uint64_t sender_ : 40 = kNobody;
-  uint64_t other_steps_ : 24 = kNever;  // Before the last use.
-};
-
 // Counts the keys that a lane logs, in all its ranges.
 using Tick = uint64_t;
 
-// All that a lane looks up for a key in the usual case, in one cache line: who has used it, whether
-// a write to it is pending (see KeyUses), and when it was last written (see RecentKeys).
+// What a lane looks up for a key in the usual case, in one cache line: whether a write to it is
+// pending (see KeyUses), and when it was last written (see RecentKeys).
 //
 // Keys share a slot by their hashes. A slot tells its latest key apart from the rest, so it takes
 // two other keys to be mistaken for one. An answer may name too late a time, but never too early.
@@ -90,17 +46,6 @@ class KeySlots {
   }
 
   void Prefetch(Key key) const { PrefetchLine(&SlotOf(key)); }
-
-  void NoteUse(Key key, Instant time, Sender sender) {
-    Slot& slot = SlotOf(key);
-    if (std::exchange(slot.used, TagOf(key)) != TagOf(key))
-      slot.use_of_rest.Merge(std::exchange(slot.use, slot.use_of_rest));
-    slot.use.Note(time, sender);
-  }
-  const Use& UseOf(Key key) const {
-    const Slot& slot = SlotOf(key);
-    return slot.used == TagOf(key) ? slot.use : slot.use_of_rest;
-  }
 
   void AddPending(Key key, Sender sender) {
     Slot& slot = SlotOf(key);
@@ -133,20 +78,17 @@ class KeySlots {
 
   using Tag = uint16_t;
 
-  struct alignas(kCacheLineSize) Slot {
-    Use use;
-    Use use_of_rest;
+  struct alignas(kCacheLineSize / 2) Slot {
     Tick write = 0;
     Tick write_of_rest = 0;
     uint32_t pending_count = 0;
     uint32_t pending_sender = 0;  // Its lower half, or kNobody if there are several.
     // The latest key of each kind.
-    Tag used = 0;
     Tag written = 0;
     Tag pending = 0;
     bool several_pending = false;  // Keys, since none was.
   };
-  static_assert(sizeof(Slot) == kCacheLineSize);
+  static_assert(sizeof(Slot) == kCacheLineSize / 2);
 
   static Tag TagOf(Key key) { return static_cast<Tag>(key >> 16); }
   Slot& SlotOf(Key key) const { return slots_[key % kCount]; }

@@ -4,6 +4,9 @@
 #include <array>
 #include <cstdint>
 #include <string_view>
+#include <tuple>
+
+#include "common/base/keys.h"
 
 namespace weir::owner {
 
@@ -19,6 +22,22 @@ class KeySpan {
     return {first, last, /*has_end=*/true};
   }
 
+  // Of both, and all between them.
+  static KeySpan Around(const KeySpan& one, const KeySpan& other) {
+    const auto reach = [](const KeySpan& span) {
+      return std::tuple(!span.has_end_ && span.end_.empty(), span.end_, span.has_end_);
+    };
+    const KeySpan& higher = reach(one) < reach(other) ? other : one;
+    return {std::min(one.start_, other.start_), higher.end_, higher.has_end_};
+  }
+
+  std::string_view start() const { return start_; }
+  // How many bytes its two ends begin with alike.
+  size_t shared_size() const { return std::ranges::mismatch(start_, end_).in1 - start_.begin(); }
+  // For UpTo().
+  Bounds ToBounds() const {
+    return {std::string(start_), std::string(end_) + std::string(has_end_ ? 1 : 0, '\0')};
+  }
   bool Overlaps(const KeySpan& other) const { return Reaches(other) && other.Reaches(*this); }
   bool operator==(const KeySpan& other) const = default;
 

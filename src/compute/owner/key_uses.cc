@@ -13,7 +13,7 @@ namespace {
 // Longer than any lease. A deadline that is further off was meant for another clock.
 constexpr Duration kReach = 2min;
 constexpr uint64_t kOverdueUsMax = std::chrono::years(100) / 1us;
-constexpr size_t kIntervalCountMax = 64;
+constexpr Duration kBequestLength = 1min;
 // With more pending writes than this, a request is taken to meet one of them.
 constexpr size_t kSearchedCountMax = 2048;
 constexpr size_t kBurstSize = 16;
@@ -35,48 +35,47 @@ KeyUses::Keys KeyUses::Keys::Of(std::span<const Operation> steps, const HashedKe
   if (steps.size() == 1) return Of(first);
   const auto [lowest, highest] = std::ranges::minmax_element(steps, {}, &Operation::key);
   Keys keys{KeySpan::Through(lowest->key, highest->key)};
-  for (const Operation& step : steps) keys.slots.push_back(KeySlots::KeyOf(first.HashOf(step.key)));
+  for (const Operation& step : steps) keys.hashes.push_back(first.HashOf(step.key));
   return keys;
 }
 
-void KeyUses::Past::NoteOtherOwner(Instant time, Instant now) {
-  any_.Note(time, kNobody);
-  floor_.Note(time, kNobody);
-  worked_out_at_ = now;
-}
-
-void KeyUses::Past::NoteInterval(const Interval& interval) {
-  WEIR_CHECK(interval.time >= any_interval_.LastNotBy(kNobody));
-  any_interval_.Note(interval.time, interval.sender);
-  if (intervals_.size() < kIntervalCountMax) return intervals_.push_back(interval);
-  Interval& oldest = intervals_[oldest_interval_++ % kIntervalCountMax];
-  floor_.Note(oldest.time, oldest.sender);
-  oldest = interval;
-}
-
-// They were noted in order, so it need look only at the latest.
-auto KeyUses::Past::LastInterval(const KeySpan& keys, Sender not_by, Instant since) const
-    -> const Interval* {
-  for (size_t age = 1; age <= intervals_.size(); ++age) {
-    const Interval& interval =
-        intervals_[(oldest_interval_ + intervals_.size() - age) % kIntervalCountMax];
-    if (interval.time < since) break;
-    if (interval.sender != not_by && interval.span.view().Overlaps(keys)) return &interval;
-  }
-  return nullptr;
-}
-
 KeyUses::KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots,
-                 lease::LeasePeriods& lease_periods, size_t& held_size, size_t held_size_max)
+                 lease::LeasePeriods& lease_periods, size_t& held_size, size_t held_size_max,
+                 size_t memory_size_max)
     : loop_(loop),
       replies_(replies),
       slots_(slots),
       lease_periods_(lease_periods),
       held_size_(held_size),
-      held_size_max_(held_size_max) {}
+      held_size_max_(held_size_max),
+      memory_(loop, memory_size_max) {}
+
+void KeyUses::Bequeath(RangeId range, Epoch epoch, const Past& past) {
+  const Instant now = loop_.now();
+  std::erase_if(bequests_, [now](const auto& entry) { return entry.second.kept_until < now; });
+  bequests_[range] = {epoch, now + kBequestLength, past};
+}
+
+// The next owner has fenced this lane, so all requests that it can have answered are noted.
+std::optional<wire::RecallUses::Reply> KeyUses::Answer(const wire::RecallUses& request,
+                                                       const Past* served) {
+  const Past* past = served;
+  if (past == nullptr) {
+    const auto found = bequests_.find(request.range);
+    if (found == bequests_.end() || found->second.epoch != request.epoch) return std::nullopt;
+    past = &found->second.past;
+  }
+  const Instant now = loop_.ExactNow();
+  const Instant since = now - static_cast<int64_t>(std::min(request.age_us, kOverdueUsMax)) * 1us;
+  wire::RecallUses::Reply reply;
+  Use rest;
+  if (!memory_.Export(since, past->used_at(), request.known, reply, rest))
+    past->Export(rest, now, reply);
+  return reply;
+}
 
 void KeyUses::Remove(Pending& write) {
-  for (const KeySlots::Key key : write.slots) slots_.RemovePending(key);
+  for (const uint64_t hash : write.hashes) slots_.RemovePending(KeySlots::KeyOf(hash));
   if (List* list = write.list) {
     WEIR_CHECK((*list)[write.place] == &write);
     ((*list)[write.place] = list->back())->place = write.place;
@@ -193,33 +192,30 @@ bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Pl
   bool meets = HasPendingWrite(keys, sender);
   if (place != nullptr && !meets) {
     const Instant confirmed = lane_.lease_periods_.confirmed();
-    meets = past_.worked_out_at_ >= confirmed || WasUsed(*place, confirmed);
+    meets = past_.worked_out_at() >= confirmed || WasUsed(*place, confirmed);
   }
-  past_.any_.Note(now, sender);
-  for (const KeySlots::Key key : keys.slots) lane_.slots_.NoteUse(key, now, sender);
-  if (keys.slots.empty()) past_.NoteInterval({now, sender, KeptKeySpan(keys.span)});
+  keys.hashes.empty() ? past_.NoteInterval(keys.span, now, sender) : past_.NoteKeys(now, sender);
+  for (const uint64_t hash : keys.hashes) lane_.memory_.Note(hash, now, sender);
   return meets;
 }
 
 bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
   const Sender sender = write.sender;
-  const auto counts = [=](const Use& use) { return use.LastNotBy(sender) >= since; };
-  if (!counts(past_.any_)) return false;
-  // Slots cannot be searched by a span.
-  if (write.slots.empty() || counts(past_.floor_)) return true;
-  const auto slot_counts = [&](KeySlots::Key key) { return counts(lane_.slots_.UseOf(key)); };
-  return std::ranges::any_of(write.slots, slot_counts) ||
-         (counts(past_.any_interval_) &&
-          past_.LastInterval(write.span.view(), sender, since) != nullptr);
+  if (past_.any().LastNotBy(sender) < since) return false;
+  // Hashes cannot be searched by a span.
+  if (write.hashes.empty() || past_.LastNotBy(write.span.view(), sender, since) >= since)
+    return true;
+  return std::ranges::any_of(write.hashes, [&](uint64_t hash) {
+    return lane_.memory_.LastNotBy(hash, sender, since) >= since;
+  });
 }
 
 Instant KeyUses::Range::LastUseNotBy(const Keys& keys, Sender sender) const {
-  if (past_.worked_out_at_ >= lane_.lease_periods_.confirmed()) return lane_.loop_.ExactNow();
-  Instant last = past_.floor_.LastNotBy(sender);
-  for (const KeySlots::Key key : keys.slots)
-    last = std::max(last, lane_.slots_.UseOf(key).LastNotBy(sender));
-  const Past::Interval* interval = past_.LastInterval(keys.span, sender, last);
-  return interval != nullptr ? interval->time : last;
+  if (past_.worked_out_at() >= lane_.lease_periods_.confirmed()) return lane_.loop_.ExactNow();
+  Instant last = past_.LastNotBy(keys.span, sender, Instant::min());
+  for (const uint64_t hash : keys.hashes)
+    last = std::max(last, lane_.memory_.LastNotBy(hash, sender, last));
+  return last;
 }
 
 bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {
@@ -231,23 +227,23 @@ bool KeyUses::Range::HasPendingWrite(const Keys& keys, Sender sender) const {
     }
     return false;
   };
-  const auto is_in_slot = [&](KeySlots::Key key) {
-    return lane_.slots_.HasPendingNotBy(key, sender);
+  const auto is_in_slot = [&](uint64_t hash) {
+    return lane_.slots_.HasPendingNotBy(KeySlots::KeyOf(hash), sender);
   };
   return (!spanning_.empty() && is_in_list(spanning_)) ||
-         (keys.slots.empty() ? is_in_list(listed_) : std::ranges::any_of(keys.slots, is_in_slot));
+         (keys.hashes.empty() ? is_in_list(listed_) : std::ranges::any_of(keys.hashes, is_in_slot));
 }
 
 KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys) {
   const Sender sender = SenderOf(write);
   WEIR_CHECK(sender != kNobody);
-  List& list = keys.slots.empty() ? spanning_ : listed_;
+  List& list = keys.hashes.empty() ? spanning_ : listed_;
   const auto index = lane_.pending_.Add(list, sender, keys);
   Pending& pending = lane_.pending_[index];
   pending.index = index;
   pending.place = static_cast<uint32_t>(list.size());
   PrefetchAhead(static_cast<const void*>(&list.emplace_back(&pending)));
-  for (const KeySlots::Key key : keys.slots) lane_.slots_.AddPending(key, sender);
+  for (const uint64_t hash : keys.hashes) lane_.slots_.AddPending(KeySlots::KeyOf(hash), sender);
   const Instant now = lane_.loop_.now();
   const uint64_t pause_count = lane_.pause_count();
   const Duration left =
@@ -262,6 +258,7 @@ KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys)
 
 KeyUses::Range::Verdict KeyUses::Range::Judge(const Pending& write) const {
   if (write.pause_count != lane_.pause_count()) return Verdict::kOtherClock;
+  if (write.was_overtaken) return Verdict::kOvertaken;
   const bool is_overtaken =
       WasUsed(write, write.due) && !(HasReservation(write) && reservation_->since < write.due);
   return is_overtaken ? Verdict::kOvertaken : Verdict::kMayBeLogged;
@@ -283,7 +280,8 @@ void KeyUses::Range::OnLogged(Place place, Position mark) {
   WEIR_CHECK(place->pause_count.has_value());
   if (!uncommitted_.empty()) WEIR_CHECK(uncommitted_.back().mark <= mark);
   if (HasReservation(*place)) reservation_.reset();
-  const KeySlots::Key first_key = place->slots.empty() ? 0 : place->slots.front();
+  const KeySlots::Key first_key =
+      place->hashes.empty() ? 0 : KeySlots::KeyOf(place->hashes.front());
   uncommitted_.Push({mark, place->due, *place->pause_count, first_key, std::move(place)});
   PrefetchAhead(&uncommitted_.back());
 }
@@ -311,16 +309,16 @@ void KeyUses::Range::OnCommit(Position commit) {
 // It does not wait for what is logged after it came: that was due later, or has been refused.
 bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, Instant noted) const {
   WEIR_CHECK(HasNotedRead(noted));
-  WEIR_CHECK(keys.slots.size() <= 1);
-  const bool is_lookup = !keys.slots.empty();
+  WEIR_CHECK(keys.hashes.size() <= 1);
+  const bool is_lookup = !keys.hashes.empty();
   if (uncommitted_.empty() || (is_lookup && !HasPendingWrite(keys, kNobody))) return false;
   const uint64_t pause_count = lane_.pause_count();
   return std::ranges::any_of(uncommitted_.items(), [&](const Logged& write) {
     if (write.due > noted && write.pause_count == pause_count) return false;
     const Pending& written = *write.place;
     return written.span.view().Overlaps(keys.span) &&
-           (!is_lookup || written.slots.empty() ||
-            std::ranges::count(written.slots, keys.slots.front()) > 0);
+           (!is_lookup || written.hashes.empty() ||
+            std::ranges::count(written.hashes, keys.hashes.front()) > 0);
   });
 }
 

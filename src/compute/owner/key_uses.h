@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,6 +15,8 @@
 #include "compute/owner/key_slots.h"
 #include "compute/owner/key_span.h"
 #include "compute/owner/replies.h"
+#include "compute/owner/uses/past_uses.h"
+#include "compute/owner/uses/use_memory.h"
 #include "compute/owner/wait_queue.h"
 #include "protocol/lease/lease_periods.h"
 #include "protocol/wire/owner_calls.h"
@@ -24,7 +27,7 @@ namespace weir::owner {
 // Knows who last used each of a lane's keys, and so keeps the rule for late writes: a write that
 // has a due time is logged only if no other sender has read or written its keys since then.
 //
-// Every request is noted as it arrives. Whatever is not known exactly, as when keys share a slot,
+// Every request is noted as it arrives. Whatever is not known exactly, as when it is forgotten,
 // counts as used. A write with a due time is pending from its arrival until it commits or is
 // refused. Once it is logged it cannot be withdrawn, so a read that comes after its due time waits
 // for its commit.
@@ -51,53 +54,24 @@ class KeyUses {
     return party.value == 0 ? kNobody : party.value | 1;
   }
 
-  using Slots = absl::InlinedVector<KeySlots::Key, 4>;
+  using Hashes = absl::InlinedVector<uint64_t, 4>;
 
   // Those of one request. They point into it.
   struct Keys {
     static Keys Of(const HashedKey& key) {
-      return {KeySpan::Through(key.key, key.key), {KeySlots::KeyOf(key.hash)}};
+      return {KeySpan::Through(key.key, key.key), {key.hash}};
     }
     static Keys Of(const Bounds& interval) { return {KeySpan::UpTo(interval.start, interval.end)}; }
     static Keys Of(std::span<const Operation> steps, const HashedKey& first);
 
     KeySpan span;
-    Slots slots;  // None if it stands for the whole span.
+    Hashes hashes;  // None if it stands for the whole span.
   };
 
   // Keeps a write pending. Null for one without a due time.
   using Place = std::unique_ptr<Pending, Leave>;
 
-  // What the slots do not tell of a range's keys. It holds for the next epoch too, and for both
-  // parts of a split, unless another lane has served them in between.
-  class Past {
-   public:
-    // Another lane may have served the keys until `time`, as was worked out at `now`.
-    void NoteOtherOwner(Instant time, Instant now);
-    // Of any key, at any owner.
-    Instant used_at() const { return any_.LastNotBy(kNobody); }
-
-   private:
-    friend KeyUses;
-
-    struct Interval {
-      Instant time;
-      Sender sender;
-      KeptKeySpan span;
-    };
-
-    void NoteInterval(const Interval& interval);
-    // Null if there is none.
-    const Interval* LastInterval(const KeySpan& keys, Sender not_by, Instant since) const;
-
-    Use any_;    // Of any key.
-    Use floor_;  // Of all keys. It takes in the intervals that are forgotten.
-    Use any_interval_;
-    std::vector<Interval> intervals_;
-    size_t oldest_interval_ = 0;
-    // A pause before this may have made the floor too early.
-    Instant worked_out_at_ = Instant::min();
-  };
+  using Past = PastUses;
 
   // A request that must wait.
   struct Held {
@@ -112,8 +86,20 @@ class KeyUses {
   using Probe = absl::AnyInvocable<bool(RangeId)>;
 
   KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots, lease::LeasePeriods& lease_periods,
-          size_t& held_size, size_t held_size_max);
+          size_t& held_size, size_t held_size_max, size_t memory_size_max);
   void set_probe(Probe probe) { probe_ = std::move(probe); }
+
+  UseMemory& memory() { return memory_; }
+  void Prefetch(uint64_t hash) const {
+    slots_.Prefetch(KeySlots::KeyOf(hash));
+    memory_.Prefetch(hash);
+  }
+
+  // Keeps the past of a range that this lane no longer serves for a while, for its next owner.
+  void Bequeath(RangeId range, Epoch epoch, const Past& past);
+  // `served` is the past of that range and epoch, if the lane still takes itself for its owner.
+  std::optional<wire::RecallUses::Reply> Answer(const wire::RecallUses& request,
+                                                const Past* served);
 
   // It starts anew after each pause that may have stopped it.
   lease::Clock clock() const { return first_clock_.Restarted(pause_count()); }
@@ -135,17 +121,25 @@ class KeyUses {
 
   struct alignas(kCacheLineSize) Pending {
     Pending(List& its_list, Sender from, const Keys& keys)
-        : list(&its_list), slots(keys.slots), sender(from), span(keys.span) {}
+        : list(&its_list), hashes(keys.hashes), sender(from), span(keys.span) {}
 
     List* list;          // Null once its range has gone.
     uint32_t place = 0;  // In that.
     uint32_t index = 0;
-    Slots slots;
+    Hashes hashes;
     Instant due;
     std::optional<uint64_t> pause_count;  // Names the clock of `due`, if that is this lane's.
     // A search of the list mostly needs only this cache line.
     Sender sender;
     KeptKeySpan span;
+    // As it came. Such a write is not noted, so nothing that is learnt later may let it through.
+    bool was_overtaken = false;
+  };
+
+  struct Bequest {
+    Epoch epoch = 0;
+    Instant kept_until;
+    Past past;
   };
 
   using WriteId = std::pair<uint64_t, uint64_t>;  // Its client and number.
@@ -178,6 +172,8 @@ class KeyUses {
 
   const lease::Clock first_clock_{loop_};
   Slab<Pending> pending_;
+  UseMemory memory_;
+  std::map<RangeId, Bequest> bequests_;
 
   Fifo<Waiter> waiters_;
   absl::flat_hash_set<WriteId> held_writes_;
@@ -198,6 +194,7 @@ class KeyUses::Range {
   ~Range();
 
   const Past& past() const { return past_; }
+  Past& past() { return past_; }
 
   // Reads are served from now on.
   void OnServing() { serving_since_ = lane_.loop_.ExactNow(); }
@@ -217,7 +214,19 @@ class KeyUses::Range {
   // For a write with a due time. It need not be one by this lane's clock.
   Place Enter(const wire::Write& write, const Keys& keys);
 
+  // Null unless only the range's last owner can tell whether the write was overtaken.
+  const Past::Source* SourceFor(const Place& place) const {
+    const bool may_help = place->pause_count.has_value() && !place->hashes.empty();
+    return may_help ? past_.SourceFor(place->sender, place->due) : nullptr;
+  }
+
   enum class Verdict : uint8_t { kMayBeLogged, kOtherClock, kOvertaken };
+  // Before the write is noted.
+  Verdict JudgeArrival(const Place& place) const {
+    const Verdict verdict = Judge(place);
+    if (verdict == Verdict::kOvertaken) place->was_overtaken = true;
+    return verdict;
+  }
   // Nothing that waits may come between this and the append.
   Verdict Judge(const Place& place) const {
     return place == nullptr ? Verdict::kMayBeLogged : Judge(*place);
@@ -230,7 +239,7 @@ class KeyUses::Range {
            WasUsed(*place, place->due - needed);
   }
   bool IsSharedNearDue(const Place& place, Duration needed) const {
-    return place != nullptr && past_.any_.LastNotBy(place->sender) >= place->due - needed;
+    return place != nullptr && past_.any().LastNotBy(place->sender) >= place->due - needed;
   }
   // For the part of a write whose due time only its home knows: no other sender has used the keys
   // since then.
@@ -277,7 +286,7 @@ class KeyUses::Range {
   const Instant began_;
   Instant serving_since_ = began_;
   Past past_;
-  // The pending writes that have slots, and those that have only a span.
+  // The pending writes that have hashes, and those that have only a span.
   List listed_;
   List spanning_;
   Fifo<Logged> uncommitted_;

@@ -33,9 +33,13 @@ struct Lane {
   KeySlots key_slots;
   // Of the requests that wait for a range to be served, or that `key_uses` holds.
   size_t parked_bytes = 0;
-  KeyUses key_uses{loop,         replies,
-                   key_slots,    lease_holder.lease_periods(),
-                   parked_bytes, options.shares.parked_calls};
+  KeyUses key_uses{loop,
+                   replies,
+                   key_slots,
+                   lease_holder.lease_periods(),
+                   parked_bytes,
+                   options.shares.parked_calls,
+                   options.shares.uses};
   NodeClocks clocks{loop};
   LoadWatch load_watch{loop, server};
   std::map<std::string, Peer> peers;

@@ -81,7 +81,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
           wire::Unpin, wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
     Offer<WithShortLists<wire::WriteBatch>, wire::GetBatch>(rpc::Audience::kAll);
     Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
-    Offer<wire::PreparePurge, wire::RecallCommit>(rpc::Audience::kTrusted);
+    Offer<wire::PreparePurge, wire::RecallCommit, wire::RecallUses>(rpc::Audience::kTrusted);
     Offer<wire::EnterPhase, wire::LoadRows>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
@@ -283,7 +283,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       return lane_.server.Fail(to, Code::kInvalid, "the batch is malformed");
     BeginLocating(arrivals.size());
     Item item = lane_.replies.Open(to, Batch::kType, arrivals.size());
-    arrivals.ForEach(lane_.key_slots, [&](const auto& asked, uint64_t hash) {
+    arrivals.ForEach(lane_.key_uses, [&](const auto& asked, uint64_t hash) {
       take(item, asked, hash);
       ++item.index;
     });
@@ -456,12 +456,16 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
               ? std::nullopt
               : DatedBySilence(request, range->log(), lane_, write.across != nullptr);
       write.place = uses.Enter(old ? *old : request, keys);
+      if (const PastUses::Source* source = uses.SourceFor(write.place)) {
+        claims_.at(range->log().range().id).RecallUses(*source, write.place->due);
+        return lane_.replies.Fail(to, Code::kRetry, "the owner is learning who has used the keys");
+      }
       if (old && uses.Judge(write.place) == KeyUses::Range::Verdict::kOvertaken)
         return RefuseOld(to, request, *range, write);
     }
     // One that will be refused is no use of its keys. Late writes would else refuse each other.
     const bool is_new = !uses.HasNotedWrite(to.noted) &&
-                        uses.Judge(write.place) == KeyUses::Range::Verdict::kMayBeLogged;
+                        uses.JudgeArrival(write.place) == KeyUses::Range::Verdict::kMayBeLogged;
     if (is_new) {
       if (RefuseIfReserved(to, {&range, 1}, keys, sender)) return;
       to.noted = located_at_;
@@ -767,6 +771,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     const Replicator* log = claim == claims_.end() ? nullptr : claim->second.log();
     if (log != nullptr && log->serving()) commit = std::max(commit, {log->epoch(), log->commit()});
     lane_.server.Reply(to, wire::RecallCommit::Reply{commit.first, commit.second});
+  }
+
+  void Handle(Requester to, const wire::RecallUses& request) {
+    const auto claim = claims_.find(request.range);
+    ServedRange* range = claim == claims_.end() ? nullptr : claim->second.serving();
+    const bool is_served = range != nullptr && range->log().epoch() == request.epoch;
+    const auto reply = lane_.key_uses.Answer(request, is_served ? &range->uses().past() : nullptr);
+    reply ? lane_.server.Reply(to, *reply) : lane_.server.Fail(to, Code::kExpired);
   }
 
   void Handle(Requester to, const wire::Ping& /*request*/) { lane_.server.Reply(to, rpc::Done{}); }

@@ -12,6 +12,7 @@ struct Shares {
   size_t waiting_writes = 64 * kMiB;
   size_t parked_calls = 64 * kMiB;
   size_t results = 64 * kMiB;  // All the ranges' retry tables.
+  size_t uses = 128 * kMiB;    // Who has used which key.
 };
 
 }  // namespace weir::owner

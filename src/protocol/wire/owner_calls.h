@@ -46,6 +46,7 @@ enum class OwnerCall : uint8_t {
   kEnterPhase = 46,
   kLoadRows = 47,
   kRecallCommit = 48,
+  kRecallUses = 49,
   kHotKeys = 60,
   kAwaitLoad = 61,
   kSampleLoad = 62,

@@ -33,6 +33,7 @@
 #include "protocol/wire/snapshot_number.h"
 #include "protocol/wire/standby_calls.h"
 #include "protocol/wire/summons_calls.h"
+#include "protocol/wire/use_calls.h"
 #include "protocol/wire/witness_calls.h"
 #include "testing/fuzz/schema.h"
 
@@ -64,7 +65,7 @@ Lines Messages() {
                      CountClears, Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile,
                      FetchRows>();
   schema.AddMessages<Cover, AwaitMoves, Attend, Summon>();
-  schema.AddMessages<RecallCommit, LeaveMark, CheckMarks, TrustDisks, Testify>();
+  schema.AddMessages<RecallCommit, RecallUses, LeaveMark, CheckMarks, TrustDisks, Testify>();
   schema.AddMessages<TakeNotes, FenceWitness, FreeNotes>();
   schema.Add(IntentCall::Kind{});
   schema.Add(Vote{});

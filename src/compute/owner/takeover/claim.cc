@@ -13,6 +13,9 @@ using rpc::Code;
 
 constexpr Duration kTakerPatience = 1s;
 constexpr Duration kTakeoverPatience = 5s;
+// For a last owner that was well, and for one that may be frozen. Overdue writes wait meanwhile.
+constexpr Duration kMovedRecallPatience = 2s;
+constexpr Duration kRecallPatience = 250ms;
 constexpr Duration kParkingPatience = 100ms;
 // Each half of a take-over is a few round trips, which should not wait for spaced turns.
 constexpr Duration kHurryLength = 5ms;
@@ -138,6 +141,11 @@ void Claim::TakeOver() {
   lane_.loop.Hurry(kHurryLength);
   Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
+  const std::optional<Route> route = lane_.directory.Find(take_.range.bounds.start);
+  if (route && !route->owner.node.empty() && route->owner != lane_.options.lane_id) {
+    source_ = {.lane = route->owner,
+               .patience = take_.optional ? kMovedRecallPatience : kRecallPatience};
+  }
   takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
     adoption ? Adopt(*std::move(adoption)) : End();
   });
@@ -154,8 +162,12 @@ void Claim::Adopt(Adoption adoption) {
   if (adoption.recovery_order) adoption.floor = Floor::WithoutReaders(lane_.loop.now());
   if (!adoption.floor) adoption.floor = Floor::After(adoption.state.history, lane_.loop.now());
   if (adoption.recovery_order || adoption.state.history.epoch() != past_epoch_) {
-    past_ = {};
-    past_.NoteOtherOwner(adoption.used_until, lane_.loop.ExactNow());
+    if (adoption.recovery_order) source_.reset();
+    if (source_) {
+      source_->range = adoption.state.range.id;
+      source_->epoch = adoption.state.history.epoch();
+    }
+    past_ = PastUses::AfterOtherOwner(adoption.used_until, lane_.loop.ExactNow(), source_);
   }
   const JoinPayload* join_payload = host_.JoinPayloadFor(adoption.state);
   if (join_payload != nullptr && adoption.epoch > join_payload->sealed &&
@@ -172,6 +184,11 @@ void Claim::Adopt(Adoption adoption) {
                   static_cast<Joiner::Listener&>(*this));
   if (joiner_->sealed()) host_.OnSealed(*this);
   ResumeWritesIfStarting();
+}
+
+void Claim::RecallUses(const PastUses::Source& source, Instant since) {
+  if (!recall_ || !recall_->is_running())
+    recall_.emplace(lane_, served_range_->uses().past(), source, since);
 }
 
 // Without a quorum that takes records they would be refused, where parking lets them be sent again.
@@ -283,9 +300,11 @@ void Claim::DropServedRange() {
   if (!served_range_) return;
   StopServing();
   joiner_.reset();
+  recall_.reset();
   take_.range = served_range_->log().range();
   past_ = served_range_->uses().past();
   past_epoch_ = served_range_->log().epoch();
+  lane_.key_uses.Bequeath(id(), *past_epoch_, past_);
   served_range_->Abort();
   served_range_.reset();
   served_range_lifetime_.Renew();

@@ -4,6 +4,7 @@
 
 #include "compute/owner/served_range.h"
 #include "compute/owner/takeover/joiner.h"
+#include "compute/owner/takeover/use_recall.h"
 
 namespace weir::owner {
 
@@ -65,6 +66,9 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // Null unless writes may be logged behind a start record that has yet to commit.
   ServedRange* StartingForWrites();
 
+  // Has the last owner asked for the uses since then, unless it is being asked already.
+  void RecallUses(const PastUses::Source& source, Instant since);
+
   RangeId id() const { return take_.range.id; }
   // Only a guess until the claim serves.
   const Bounds& bounds() {
@@ -116,11 +120,13 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // The uses of its keys up to the end of that epoch, if this lane served them in it.
   KeyUses::Past past_;
   std::optional<Epoch> past_epoch_;
+  std::optional<PastUses::Source> source_;  // As far as it was known when the take-over began.
   std::optional<Takeover> takeover_;
   std::optional<Instant> takeover_began_;  // The first, since the claim last served.
   std::optional<ServedRange> served_range_;
-  std::optional<Joiner> joiner_;  // Lasts as long as the served range.
-  bool ordered_ = false;          // The served range is a recovery's.
+  std::optional<Joiner> joiner_;     // Lasts as long as the served range.
+  std::optional<UseRecall> recall_;  // Or less.
+  bool ordered_ = false;             // The served range is a recovery's.
   bool serving_ = false;
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;

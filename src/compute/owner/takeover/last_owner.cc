@@ -7,19 +7,21 @@ namespace {
 
 constexpr Duration kPatience = 250ms;
 
+}  // namespace
+
 rpc::Caller& CallerFor(Lane& lane, const LaneId& owner) {
   const io::Endpoint endpoint{.lane = owner.lane, .node = owner.node};
-  return lane.last_owners.try_emplace({owner.node, owner.lane}, lane.loop, endpoint).first->second;
+  rpc::Caller& caller =
+      lane.last_owners.try_emplace({owner.node, owner.lane}, lane.loop, endpoint).first->second;
+  caller.set_address(owner.address);
+  return caller;
 }
-
-}  // namespace
 
 LastOwner::LastOwner(Lane& lane, const Route& route, Done done)
     : done_(std::move(done)),
       caller_(CallerFor(lane, route.owner)),
       patience_(lane.loop, [this] { End({}); }) {
   patience_.After(kPatience);
-  caller_.set_address(route.owner.address);
   call_ = caller_.Call(wire::RecallCommit{route.range.id}, [this](const auto& result) {
     call_.reset();
     End({result.reply.epoch, result.reply.commit});

@@ -5,6 +5,9 @@
 
 namespace weir::owner {
 
+// For calls to a lane that has served a range before this one.
+rpc::Caller& CallerFor(Lane& lane, const LaneId& owner);
+
 // Asks a range's last owner how far the log had committed, which unmasks disks that have gone back
 // by less than their marks show.
 class LastOwner {

@@ -19,7 +19,10 @@ constexpr Operation kClear{Kind::kEraseRange, "j", "l"};
 
 class Stage : public Scene {
  public:
-  explicit Stage(size_t memory_count = 3) : Scene(memory_count) { Pass(1s); }
+  explicit Stage(size_t memory_count = 3, size_t compute_count = 1)
+      : Scene(memory_count, /*ack_disk=*/true, compute_count) {
+    Pass(1s);
+  }
 
   // What is done next comes after the due time.
   void BecomeDue() {
@@ -64,6 +67,22 @@ class Stage : public Scene {
   }
 
   Code WriteLate(const Steps& steps) { return Ask(Attempt(steps)); }
+
+  // As a port would, it sends the write again while the owner says so.
+  Code KeepWritingLate(const Steps& steps) {
+    Code code = WriteLate(steps);
+    for (int count = 0; code == Code::kRetry && count < 100; ++count) {
+      Pass(10ms);
+      code = WriteLate(steps);
+    }
+    return code;
+  }
+
+  void MoveAway() {
+    StartCompute(1);
+    TellSecondCompute({first.range, first.epoch});
+    Pass(1s);
+  }
 
   void StallWitnesses(Duration length) {
     for (const size_t index : {0, 1, 2})
@@ -184,7 +203,7 @@ TEST_F(OvertakenWrites, AScanThatIsForgottenStillCounts) {
       Reading(wire::Scan{.interval = {"a", "b"}, .limit = 1, .party = {kOwn}})(stage);
   };
   EXPECT_EQ(AfterUse(use, {Put("k")}), Code::kBusy);
-  EXPECT_EQ(AfterUse([](Stage& stage) { ScanOtherKeys(stage, 64); }, {Put("k")}), Code::kOk);
+  EXPECT_EQ(AfterUse([](Stage& stage) { ScanOtherKeys(stage, 500); }, {Put("k")}), Code::kOk);
 }
 
 TEST_F(OvertakenWrites, ARefusedWriteOvertakesNoOther) {
@@ -247,6 +266,44 @@ TEST_F(OvertakenWrites, ANewOwnerKnowsWhatTheLastMayHaveServed) {
       stage.FailOverAfter(300ms);
     };
     EXPECT_EQ(AfterUse(then_fail, {Put("k")}), Code::kBusy) << name;
+  }
+}
+
+TEST_F(OvertakenWrites, ANewOwnerLearnsFromTheLastWhichKeysWereUsed) {
+  Stage stage(3, 2);
+  stage.MoveAway();
+  stage.Get("earlier");
+  stage.BecomeDue();
+  stage.Get("read");
+  stage.Put("written", "later");
+  stage.UseClient(0, [](Store& store) {
+    store.Scan({.start = "s", .end = "t"},
+               [](Status status, auto /*rows*/) { EXPECT_TRUE(status.ok()); });
+  });
+  stage.Pass(1s);
+  ASSERT_TRUE(stage.Take({stage.first.range, stage.first.epoch + 1}));
+  ASSERT_TRUE(stage.Call(wire::Split{"m"}));
+  for (const char* key : {"read", "written", "scanned"})
+    EXPECT_EQ(stage.KeepWritingLate({Put(key)}), Code::kBusy) << key;
+  for (const char* key : {"earlier", "unused"})
+    EXPECT_EQ(stage.KeepWritingLate({Put(key)}), Code::kOk) << key;
+}
+
+TEST_F(OvertakenWrites, AllKeysCountAsUsedIfTheLastOwnerCannotTell) {
+  for (const bool restarts : {false, true}) {
+    Stage stage(3, 2);
+    stage.MoveAway();
+    stage.BecomeDue();
+    stage.Get("read");
+    ASSERT_TRUE(stage.Take({stage.first.range, stage.first.epoch + 1}));
+    if (restarts) {
+      stage.compute(1).Kill();
+      stage.StartCompute(1);
+    } else {
+      stage.CutOff(stage.compute(1), stage.compute(), 10s);
+    }
+    for (const char* key : {"read", "unused"})
+      EXPECT_EQ(stage.KeepWritingLate({Put(key)}), Code::kBusy) << key;
   }
 }
 

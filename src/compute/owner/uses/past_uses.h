@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "compute/owner/key_span.h"
+#include "compute/owner/uses/use.h"
+#include "protocol/topology/route.h"
+
+namespace weir::owner {
+
+// What a lane's UseMemory does not tell of a range's keys: uses of whole intervals, and those at
+// earlier owners. It holds for the next epoch too, and for both parts of a split, unless another
+// lane has served them in between.
+class PastUses {
+ public:
+  // The lane that may still know what was used before the range came here.
+  struct Source {
+    LaneId lane;
+    RangeId range = 0;
+    Epoch epoch = 0;
+    Duration patience{};                   // For each of its answers.
+    Instant known_since = Instant::max();  // It has told of the uses from then on.
+  };
+
+  // Other lanes may have served the keys until `time`, as was worked out at `now`.
+  static PastUses AfterOtherOwner(Instant time, Instant now, std::optional<Source> source);
+  // The same, for keys that are joined to it.
+  void NoteOtherOwner(Instant time, Instant now);
+  void NoteKeys(Instant time, Sender sender) { any_.Note(time, sender); }
+  void NoteInterval(const KeySpan& keys, Instant time, Sender sender);
+
+  // Of any key, at any owner.
+  const Use& any() const { return any_; }
+  Instant used_at() const { return any_.last(); }
+  // A pause before this may have made the times from other owners too early.
+  Instant worked_out_at() const { return worked_out_at_; }
+  // A result before `since` says only that there was no such use since.
+  Instant LastNotBy(const KeySpan& keys, Sender sender, Instant since) const;
+
+  // Null unless it could show that no other sender has used some key since then.
+  const Source* SourceFor(Sender sender, Instant since) const;
+  // The last answer to the range's next owner. `rest` is from the lane's UseMemory.
+  void Export(Use rest, Instant now, wire::RecallUses::Reply& reply) const;
+  // That answer, once all volumes with uses from `since` on are here.
+  void Import(const wire::RecallUses::Reply& reply, Instant since, Instant now);
+  void DropSource() { source_.reset(); }
+
+ private:
+  struct Interval {
+    Use use;
+    KeptKeySpan span;
+  };
+
+  void AddToHulls(const Interval& interval);
+
+  Use any_;        // Of any key.
+  Use floor_;      // Of all keys.
+  Use inherited_;  // Likewise, at the source and before it.
+  std::optional<Source> source_;
+  Instant worked_out_at_ = Instant::min();
+  Use any_interval_;
+  std::vector<Interval> intervals_;  // The latest, as a ring.
+  size_t oldest_interval_ = 0;
+  std::vector<Interval> hulls_;  // Around all earlier ones, by their starts.
+};
+
+}  // namespace weir::owner

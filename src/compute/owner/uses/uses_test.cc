@@ -1,0 +1,124 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <map>
+#include <random>
+#include <utility>
+
+#include "compute/owner/uses/past_uses.h"
+#include "compute/owner/uses/use_memory.h"
+
+namespace weir::owner {
+namespace {
+
+constexpr Instant kStart = Instant() + 1h;
+
+struct StillLoop final : io::Loop {
+  explicit StillLoop(uint64_t seed = 1) : Loop(seed) {}
+  using Loop::BeginTurn;
+  uint64_t WallTime() const override { return 0; }
+  void Post(Task /*task*/) override {}
+  std::unique_ptr<io::Stream> Dial(const io::Endpoint& /*endpoint*/) override { return nullptr; }
+};
+
+TEST(Use, NoneIsMissedHoweverTheyAreMergedOrPassedOn) {
+  std::mt19937_64 random(1);
+  std::array<Use, 3> uses;
+  std::array<std::map<Sender, Instant>, 3> truths;
+  Instant now = kStart;
+  for (int step = 0; step < 50'000; ++step) {
+    now += Duration(random() % (uint64_t{1} << random() % 42));
+    const size_t one = random() % 3;
+    const size_t other = random() % 3;
+    const Sender sender = random() % 3;
+    if (const uint64_t choice = random() % 4; choice == 0) {
+      uses[one].Merge(Use(uses[other]));
+      for (const auto [by, time] : truths[other]) truths[one][by] = std::max(truths[one][by], time);
+    } else if (choice == 1) {
+      uses[one] = Use::FromWire(uses[one].ToWire(now), now);
+    } else {
+      uses[one].Note(truths[one][sender] = now, sender);
+    }
+    for (const Sender asker : {0, 1, 2}) {
+      for (const auto [by, time] : truths[one])
+        ASSERT_TRUE((by == asker && by != kNobody) || uses[one].LastNotBy(asker) >= time) << step;
+    }
+  }
+}
+
+TEST(Use, ASendersOwnUsesDoNotMoveAnothersOn) {
+  Use use;
+  use.Note(kStart, 7);
+  for (uint32_t step = 1; step < 10'000; ++step) use.Note(kStart + step * 1001ns, 9);
+  EXPECT_LT(use.LastNotBy(9), kStart + 20us);
+}
+
+// Two senders take turns, each on keys of its own.
+void Fill(UseMemory& memory, uint64_t count) {
+  for (uint64_t key = 0; key < count; ++key) memory.Note(key, kStart + key * 1us, 1 + key % 2);
+}
+
+TEST(UseMemory, TellsEachKeyApartWhileItsMemoryLasts) {
+  constexpr uint64_t kCount = 200'000;
+  StillLoop loop;
+  UseMemory memory(loop, 16 * kMiB);
+  Fill(memory, kCount);
+  for (uint64_t key = 0; key < kCount; key += 97) {
+    ASSERT_EQ(memory.LastNotBy(key, 1 + key % 2, kStart), Instant::min());
+    ASSERT_EQ(memory.LastNotBy(key, 3, kStart), kStart + key * 1us);
+    ASSERT_EQ(memory.LastNotBy(kCount + key, 3, kStart), Instant::min());
+  }
+}
+
+TEST(UseMemory, WhatItHasForgottenCountsForAllKeys) {
+  constexpr uint64_t kCount = 200'000;
+  StillLoop loop;
+  UseMemory memory(loop, 2 * kMiB);
+  Fill(memory, kCount);
+  EXPECT_LT(memory.VolumeIds().size(), 2);
+  for (uint64_t key = 0; key < kCount; key += 97)
+    ASSERT_GE(memory.LastNotBy(key, 3, kStart), kStart + key * 1us);
+  const Instant lately = kStart + (kCount - 60'000) * 1us;
+  EXPECT_LT(memory.LastNotBy(kCount, 3, lately), lately);
+}
+
+TEST(UseMemory, AnotherLaneCopiesOnlyTheVolumesThatItNeeds) {
+  constexpr uint64_t kCount = 200'000;
+  StillLoop loop;
+  loop.BeginTurn(kStart + kCount * 1us);
+  UseMemory last(loop, 16 * kMiB);
+  UseMemory next(loop, 16 * kMiB);
+  Fill(last, kCount);
+  const Instant since = kStart + 150'000us;
+  Use rest;
+  wire::RecallUses::Reply reply;
+  for (; last.Export(since, loop.now(), next.VolumeIds(), reply, rest = {}); reply = {}) {
+    next.Import(reply);
+    next.Import(reply);
+  }
+  EXPECT_EQ(next.VolumeIds().size(), 2);
+  EXPECT_LT(rest.last(), since);
+  for (uint64_t key = 0; key < kCount; key += 97) {
+    ASSERT_GE(std::max(next.LastNotBy(key, 3, kStart), rest.last()), kStart + key * 1us);
+    ASSERT_EQ(next.LastNotBy(key, 1 + key % 2, kStart), Instant::min());
+  }
+}
+
+TEST(PastUses, NoScanIsMissedAndThoseOfOtherPrefixesDoNotCount) {
+  std::mt19937_64 random(1);
+  PastUses past;
+  past.NoteInterval(KeySpan::UpTo("", ""), kStart, 1);
+  std::map<std::string, Instant> scanned;
+  for (int step = 1; step < 20'000; ++step) {
+    const std::string start = fmt::format("app/{}/{}", "abyz"[random() % 4], random() % 100'000);
+    past.NoteInterval(KeySpan::UpTo(start, start + "~"), scanned[start] = kStart + step * 1ms,
+                      random());
+  }
+  for (const auto& [key, time] : scanned)
+    ASSERT_GE(past.LastNotBy(KeySpan::Through(key, key), 1, time), time) << key;
+  EXPECT_EQ(past.LastNotBy(KeySpan::Through("app/load/1", "app/load/1"), 2, kStart), kStart);
+}
+
+}  // namespace
+}  // namespace weir::owner
