@@ -2,6 +2,8 @@
 
 This is the port's half of [the rule for late writes](late-writes.md): a write is due 90 ms after its birth, and its owner logs it only if no other connection has used its keys since it was due.
 
+The time of a birth has since been [reworked](true-births.md). What this entry says of lease periods still holds.
+
 ## The problem
 
 [The earlier fence](fencing-sessions.md) let a port extend its writes' deadlines for as long as it held its lease. So safety rested on the port knowing that it was cut off, and independent testers (models) found four ways in which it did not.

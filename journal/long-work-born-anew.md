@@ -1,5 +1,7 @@
 # Long work is born anew
 
+This design is gone: see [true births](true-births.md). Its last form is in b088940c.
+
 ## The problem
 
 A write is due 90 ms after [its birth](births.md), and is refused if others have used its keys since. A bulk load's writes wait for seconds, at the port and at a busy owner. Any scan of their interval would refuse them, and so would collisions with other keys.

@@ -42,26 +42,26 @@ def cut_off(cluster, network, *names):
 
 def miss_only_the_owner(cluster, network, port, turn):
     """Whether the port's cut held all writes up. Those that it did are checked in any case."""
-    keys = {use: f"trip/{turn}/{use}".encode() for use in ("written", "read", "loaded", "unused")}
+    keys = {use: f"trip/{turn}/{use}".encode() for use in ("written", "read", "bulk", "unused")}
     cluster.run("move", "trip", "compute-1")
     with contextlib.ExitStack() as stack:
         clients = {use: stack.enter_context(connect(cluster, port)) for use in keys}
         for use, key in keys.items():
             write(clients[use], key, b"requested")
-        assert ask(clients["loaded"], b"CLIENT", b"BULK", b"ON") == "+OK"
+        assert ask(clients["bulk"], b"CLIENT", b"BULK", b"ON") == "+OK"
         network.cut([cluster.node(port)], [cluster.node("compute-1")])
         for use, key in keys.items():
             clients[use].sendall(encode((b"SET", key, b"started")))
         time.sleep(FENCE_S)
         other = cluster.patient(1)
         other.set(keys["written"], "completed")
-        other.set(keys["loaded"], "completed")
+        other.get(keys["bulk"])
         seen = other.get(keys["read"])
         network.heal()
         replies = {use: reply_to(client) for use, client in clients.items()}
-    assert other.mget(list(keys.values())[:3]) == [b"completed", seen, b"completed"]
-    return (all("another connection" in replies[use] for use in ("written", "read", "loaded"))
-            and replies["unused"] == "+OK")
+    assert other.mget(list(keys.values())[:2]) == [b"completed", seen]
+    return (all("another connection" in replies[use] for use in ("written", "read"))
+            and replies["unused"] == replies["bulk"] == "+OK")
 
 
 def miss_only_the_owner_at_each_port(folder):
@@ -124,13 +124,11 @@ def test_a_node_of_which_one_thread_stands_still(new_cluster):
         pytest.skip(str(refusal))
 
 
-@pytest.mark.parametrize("says_so", [False, True])
-def test_the_rest_of_a_load_whose_owner_answers_but_is_slow_to_commit(new_cluster, says_so):
+def test_the_rest_of_a_load_whose_owner_answers_but_is_slow_to_commit(new_cluster):
     keys = [b"row/%d" % number for number in range(3000)]
     new_cluster.up(compute=1, compute_lanes=1, proxies=1, verb_latency="150ms", **LONG_LEASE)
     with connect(new_cluster, "proxy-0") as client:
         write(client, b"trip", b"requested")
-        assert not says_so or ask(client, b"CLIENT", b"BULK", b"ON") == "+OK"
         client.sendall(b"".join(encode((b"SET", key, b"started" * 20)) for key in keys))
         time.sleep(FENCE_S)
         new_cluster.patient().set(keys[-1], "completed")

@@ -7,6 +7,8 @@ from random import Random
 from threading import Event
 from unittest import mock
 
+import pytest
+
 from background import in_background
 from continuous import Backup
 from greedy import MIB, command
@@ -40,8 +42,10 @@ def test_two_loads_at_once_arrive_whole_on_disks_that_cannot_keep_up(new_cluster
         assert len(list(client.scan_iter(f"{name}/*", 100))) == count
 
 
+@pytest.mark.parametrize("scanned", ["other", "row"])
 def test_a_load_that_waits_for_longer_than_a_lease_arrives_whole_beside_scans_and_a_backup(
-        new_cluster, tmp_path):
+        new_cluster, tmp_path, scanned):
+    """A load whose own keys are scanned must say that it is one."""
     cluster, count, value, stop = new_cluster, 4000, Random(1).randbytes(4000), Event()
     with mock.patch.dict(os.environ, WEIR_TEST_DISK_RATE=str(4 * MIB)):
         preload("slow_disk", tmp_path)
@@ -52,9 +56,11 @@ def test_a_load_that_waits_for_longer_than_a_lease_arrives_whole_beside_scans_an
 
     def scan():
         while not stop.wait(0.005):
-            client.execute_command("RANGE", "row", "rox", "LIMIT", 1)
+            client.execute_command("RANGE", f"{scanned}/", f"{scanned}0", "LIMIT", 1)
 
     commands = b"".join(command("SET", f"row/{number}", value) for number in range(count))
+    if scanned == "row":
+        commands = command("CLIENT", "BULK", "ON") + commands
     with Backup(cluster, tmp_path / "backup").running(may_lag=True), in_background([scan], stop):
         done = subprocess.run(["redis-cli", "-h", host, "-p", port, "--pipe"], input=commands,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=300)

@@ -277,7 +277,7 @@ void Dispatcher::Abandon(PendingCall& pending_call) {
   const bool was_sent = pending_call.is_on_its_way();
   if (was_sent && pending_call.frame_->batch == 0) pending_call.link_->Abandon(pending_call.call_);
   EndAttempt(pending_call);
-  was_sent ? pending_call.OnUncertain() : pending_call.OnTakenBack();
+  if (was_sent) pending_call.OnUncertain();
   Wait(pending_call);
 }
 

@@ -89,8 +89,6 @@ class PendingCall {
   virtual void OnAnswer(Link& /*link*/, rpc::Code /*code*/, std::string_view /*body*/) {}
   // Shortly before that, to prefetch what it will need.
   virtual void ForeseeAnswer() {}
-  // An attempt has ended unsent.
-  virtual void OnTakenBack() {}
   // An attempt was left unanswered, and may yet take effect.
   virtual void OnUncertain() {}
   // The pending call has been finished without an answer: kRetry if time ran out, or kInvalid.

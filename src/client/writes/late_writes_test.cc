@@ -51,14 +51,8 @@ struct LateWrites : testing::Test, TestCluster {
     loop.RunFor(kLength);
   }
   void BeginLoad() {
-    origin.progress = &progress;
-    progress.Excuse(loop.now());
     router->ActFor(7);
     router->patient_parties().Set(7, loop.now() + 1min);
-  }
-  void KeepReplying() {
-    progress.Note(loop.now());
-    After(20ms, [this] { KeepReplying(); });
   }
 
   bool is_contended = true;
@@ -72,12 +66,10 @@ struct LateWrites : testing::Test, TestCluster {
                               lease.OnReading("witness", {time, asked, asked});
                               lease.OnContact({.at = asked, .unreached = missed});
                             }};
-  lease::Progress progress{kLength};
   lease::Origin origin{lease};
 };
 
 TEST_F(LateWrites, NothingMovesTheDueTimeOfAnOrdinaryWrite) {
-  origin.progress = &progress;
   std::vector<Instant> due_times;
   script = [&](const Call& call) {
     if (call.type != kWrite) return call.Serve();
@@ -94,7 +86,6 @@ TEST_F(LateWrites, NothingMovesTheDueTimeOfAnOrdinaryWrite) {
 }
 
 TEST_F(LateWrites, AnOvertakenOneIsNotSentAgain) {
-  origin.progress = &progress;
   HoldNextWrite(200ms);
   const Answer& answer = Send("k", "late");
   EXPECT_EQ(Await(answer), kBusy);
@@ -227,26 +218,14 @@ TEST_F(LateWrites, EveryCallOfAReadNamesItsOwnParty) {
   EXPECT_EQ(parties, std::set<uint64_t>{7});
 }
 
-using Loads = LateWrites;
-
-TEST_F(Loads, TheyAreBornAnewWhileTheirClientGetsReplies) {
-  BeginLoad();
-  KeepReplying();
-  HoldNextWrite(2s);
-  Send("k", "1");
-  EXPECT_EQ(Await(Send("k", "2")), kOk);
-  EXPECT_EQ(data["k"], "2");
-}
-
-TEST_F(Loads, AnOwnersSignsOfLifeDoNotCount) {
+TEST_F(LateWrites, APatientOneIsNotSentAgainEither) {
   BeginLoad();
   HoldNextWrite(2s);
   EXPECT_EQ(Await(Send("k", "abandoned")), kBusy);
   EXPECT_EQ(data["k"], "first");
 }
 
-TEST_F(Loads, NorDoTheyForALongCommand) {
-  origin.progress = &progress;
+TEST_F(LateWrites, NorIsALongCommand) {
   origin.is_long = true;
   HoldNextWrite(2s);
   EXPECT_EQ(Await(Send("k", "abandoned")), kBusy);
@@ -254,40 +233,26 @@ TEST_F(Loads, NorDoTheyForALongCommand) {
 }
 
 // A reservation would keep all other connections off a hot account.
-TEST_F(Loads, OnlyAWriteOfManyKeysInsists) {
+TEST_F(LateWrites, OnlyALongCommandInsists) {
   BeginLoad();
   std::vector<bool> insisted;
   script = [&](const Call& call) {
     if (call.type == kWrite) insisted.push_back(call.insists);
     Judge(call);
   };
-  for (const size_t count : {4, 100}) {
+  for (const bool is_long : {false, true}) {
+    origin.is_long = is_long;
     origin.birth = {loop.now(), lease.current()};
-    router->Transact(std::vector(count, Operation{Operation::Kind::kPut, "k", "v"}),
+    router->Transact(std::vector(100, Operation{Operation::Kind::kPut, "k", "v"}),
                      [](Status /*status*/, auto /*outcomes*/) {});
     loop.RunFor(10ms);
   }
   EXPECT_EQ(insisted, (std::vector{false, true}));
 }
 
-TEST_F(Loads, InputThatWaitedBehindThemIsBornAnewToo) {
+TEST_F(LateWrites, ALoadArrivesOverALinkThatItFillsForLongerThanALease) {
+  is_contended = false;
   BeginLoad();
-  KeepReplying();
-  HoldNextWrite(2s);
-  EXPECT_EQ(Await(Send("k", "1")), kOk);
-  EXPECT_EQ(Await(Put("k", "queued")), kOk);
-}
-
-TEST_F(Loads, NotSoInputThatWaitedForAnythingElse) {
-  BeginLoad();
-  origin.birth = {loop.now(), lease.current()};
-  loop.RunFor(200ms);
-  EXPECT_EQ(Await(Put("k", "queued")), kBusy);
-}
-
-TEST_F(Loads, TheyArriveOverALinkThatTheyFillForLongerThanALease) {
-  BeginLoad();
-  KeepReplying();
   loop.request_bytes_per_10ms = 20 * kKiB;
   for (int count = 0; count < 1000; ++count)
     Send(fmt::format("k{}", count), std::string(1000, 'v'));
@@ -295,19 +260,8 @@ TEST_F(Loads, TheyArriveOverALinkThatTheyFillForLongerThanALease) {
   EXPECT_EQ(data.size(), 1001);
 }
 
-TEST_F(Loads, NoneIsBornAnewAcrossASilence) {
+TEST_F(LateWrites, APatientOneThatIsOldForItsRangeIsRefusedAtOnce) {
   BeginLoad();
-  KeepReplying();
-  HoldNextWrite(1s);
-  const Answer& answer = Send("k", "late");
-  FallSilent(200ms);
-  EXPECT_EQ(Await(answer), kBusy);
-  EXPECT_EQ(data["k"], "first");
-}
-
-TEST_F(Loads, OneThatIsOldForItsRangeIsRefusedAtOnce) {
-  BeginLoad();
-  KeepReplying();
   missed = {"m1", "m2"};
   loop.RunFor(2 * kLength);
   script = [](const Call& call) {
@@ -316,32 +270,6 @@ TEST_F(Loads, OneThatIsOldForItsRangeIsRefusedAtOnce) {
   const Instant sent = loop.now();
   EXPECT_EQ(Await(Send("k", "old")), kBusy);
   EXPECT_LT((loop.now() - sent) / 1ms, 100);
-}
-
-TEST_F(Loads, NorOnceItsOwnerWasMissed) {
-  BeginLoad();
-  Stall("a", 200ms);
-  const Answer& answer = Send("k", "late");
-  const lease::Birth queued = origin.birth;
-  EXPECT_EQ(Await(answer), kBusy);
-  origin.birth = queued;
-  KeepReplying();
-  EXPECT_EQ(Await(Put("j", "queued")), kBusy);
-  HoldNextWrite(1s);
-  loop.RunFor(1ms);
-  EXPECT_EQ(Await(Send("k", "new")), kOk);
-}
-
-TEST_F(Loads, NorBehindAWriteWhoseOwnerIsSilent) {
-  Split("m", "b");
-  EXPECT_EQ(Await(Send("z", "first")), kOk);
-  BeginLoad();
-  Stall("b", 1s);
-  const Instant sent = loop.now();
-  Send("z", "stuck");
-  loop.RunFor(60ms);
-  EXPECT_EQ(Await(Put("k", "behind")), kOk);
-  EXPECT_LE(last_due, sent + kLength);
 }
 
 }  // namespace

@@ -15,12 +15,6 @@ using rpc::Code;
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
 constexpr Duration kProlongationMax = 20s;
-// If they all went again at once, overtaken writes could keep a slow link so full that each came
-// late again.
-constexpr size_t kResentSizeMax = 64 * kKiB;
-// A load's write of more steps has its keys reserved once it is overtaken, as some would always
-// seem to be in use. For smaller ones that would only let one connection at a time use a hot key.
-constexpr uint32_t kFewStepCount = 32;
 // A write gets a new number before it is sent, if it may and its own is older.
 constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
@@ -67,7 +61,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
         completion_(to),
         tag_(tag),
         birth_(writes.origin_ != nullptr ? writes.origin_->birth : lease::Birth()),
-        progress_(writes.origin_ != nullptr ? writes.origin_->progress : nullptr),
         began_(writes.loop_.now()),
         barrier_(writes.BarrierFor(steps)) {
     may_shed_ = true;
@@ -106,11 +99,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     kKept,
     kBroken,  // An attempt was out of order.
     kShed,    // The next that is ends the write: see ShedRestOfChain().
-  };
-  enum class Timing : uint8_t {
-    kInTime,
-    kBornAnew,  // Another party's request overtook it.
-    kResent,    // And the attempt since then counts in Writes::resent_size_.
   };
 
   template <class State>
@@ -159,12 +147,11 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
 
   bool Prepare(Link& link, Needs& needs) override {
     WEIR_CHECK(fate_ != Fate::kUnknown);
-    WEIR_CHECK(timing_ != Timing::kResent);
     if (awaits_turn() && !TakeTurn()) return false;
     const bool is_dated = TryToDate(link);
     if (!in_doubt() && outlook_ == Outlook::kFenced) return GiveUpSoon();
-    if (!is_dated || (timing_ == Timing::kBornAnew && writes_.resent_size_ >= kResentSizeMax) ||
-        !writes_.FloorHasPassed(barrier_) || (before_ != nullptr && !MayFollow(*before_, link))) {
+    if (!is_dated || !writes_.FloorHasPassed(barrier_) ||
+        (before_ != nullptr && !MayFollow(*before_, link))) {
       Prolong();
       return false;
     }
@@ -177,10 +164,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     }
     if (demand_ == Demand::kNewNumber && !TryRenumber()) return false;
     attempt_ = ++writes_.attempt_count_;
-    if (timing_ == Timing::kBornAnew) {
-      timing_ = Timing::kResent;
-      writes_.resent_size_ += operations_.size();
-    }
     needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_, in_doubt()};
     return true;
   }
@@ -202,7 +185,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   // Sets the next attempt's deadline, or fences the write. False if it must wait for either.
   bool TryToDate(Link& link) {
     if (!has_birth() || withdrawn()) return true;
-    Renew();
     const Deadlines::Verdict verdict = writes_.deadlines_->For(link, birth_, deadline_);
     if (verdict == Deadlines::Verdict::kRefuse) Raise(outlook_, Outlook::kFenced);
     if (verdict == Deadlines::Verdict::kSend || outlook_ == Outlook::kFenced) return true;
@@ -212,35 +194,11 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     return false;
   }
 
-  // Has it born anew, as far as it may be. False if it is overdue for good.
-  bool Renew() {
-    if (progress_ == nullptr) return false;
-    const lease::LeasePeriods& lease_periods = writes_.origin_->lease_periods;
-    birth_.at = progress_->Renewed(birth_.at);
-    return lease_periods.Lasts(birth_.lease_period) &&
-           writes_.loop_.now() < birth_.at + lease_periods.length();
-  }
-
   // Until the lease has run out for the ranges that it misses, their nodes may yet return in time.
   bool StaysOld() const {
     return has_birth() &&
            writes_.loop_.now() >=
                writes_.origin_->lease_periods.ExceptionsOf(birth_.lease_period).expiry;
-  }
-
-  // True if it is to be sent again.
-  bool OnLate() {
-    const bool is_born_anew = Renew();
-    timing_ = is_born_anew ? Timing::kBornAnew : Timing::kInTime;
-    is_born_anew ? void(patience_.waiting = patience_.total) : Raise(outlook_, Outlook::kHopeless);
-    return is_born_anew;
-  }
-
-  void UncountResent() {
-    if (timing_ != Timing::kResent) return;
-    timing_ = Timing::kBornAnew;
-    writes_.resent_size_ -= operations_.size();
-    writes_.dispatcher_.Wake();
   }
 
   // Whether it would rather wait for a busy owner than be refused.
@@ -339,7 +297,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
             // The owner would log a refusal, after which it cannot be sent again.
             .in_doubt = in_doubt() && !IsPatient(),
             .withdrawn = withdrawn(),
-            .insists = is_long_ || (step_count_ > kFewStepCount && IsPatient())};
+            .insists = is_long_};
   }
 
   void ForeseeAnswer() override {
@@ -350,7 +308,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   }
 
   void OnAnswer(Link& link, Code code, std::string_view body) override {
-    UncountResent();
     if (code != Code::kOk) return OnFailure(link, code, body);
     if (body == wire::kRefusedOutcomes) return EndAsRefused();
     if (body.empty() && step_count_ == 1) return EndAsLogged({}, {&kApplied, 1});
@@ -374,8 +331,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     const bool is_late = code == Code::kBusy && detail == wire::Write::kOvertaken;
     // The lane may have another clock by now, or its last reading may have been slow.
     if (has_birth() && (is_late || code == Code::kRetry)) writes_.deadlines_->Probe(link);
-    const bool is_born_anew = is_late && OnLate();
-    const bool waits = Prolong() || in_doubt() || is_born_anew;
+    if (is_late) Raise(outlook_, Outlook::kHopeless);
+    const bool waits = Prolong() || in_doubt();
     if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && order_ == Order::kShed))) {
       if (code == Code::kOverloaded || (code == Code::kBusy && order_ != Order::kKept))
         ShedRestOfChain();
@@ -404,10 +361,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     }
   }
 
-  void OnTakenBack() override { UncountResent(); }
-
   void OnUncertain() override {
-    UncountResent();
     Raise(fate_, Fate::kInDoubt);
     may_shed_ = false;  // That would settle nothing.
     patience_.waiting = patience_.total;
@@ -457,7 +411,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   Outlook outlook_ = Outlook::kOpen;
   Demand demand_ = Demand::kNothing;
   Order order_ = Order::kKept;
-  Timing timing_ = Timing::kInTime;
   bool put_off_ = false;  // It was prolonged since its last attempt.
   const bool puts_;
   const bool is_long_;
@@ -487,7 +440,6 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   std::string_view operations_;
   Fork::Serial issue_ = 0;
   lease::Birth birth_;
-  const lease::Progress* progress_;
   Instant began_;
   uint64_t barrier_;
   // Of the last attempt: its place among all of this client's, and the number that it followed.

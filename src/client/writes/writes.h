@@ -33,7 +33,6 @@ namespace weir::client {
 // 5. A range delete is in the chain of its first key only. So it is not sent until the floor has
 //    passed the writes that had ended as unknown, and writes to its keys wait likewise for it.
 //    So do writes to any group of a write across groups that has ended so.
-// 6. A write is born anew by its connection's lease::Progress.
 class Writes {
  public:
   Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin);
@@ -81,7 +80,6 @@ class Writes {
   lease::Origin* const origin_;
   std::optional<Deadlines> deadlines_;  // With an origin.
   PatientParties patient_parties_;
-  size_t resent_size_ = 0;  // Of the attempts in flight at writes that have been overtaken.
   uint64_t last_number_ = 0;
   uint64_t wall_time_ = 0;  // Read once a turn, and once more for each frame.
   Instant wall_time_turn_ = Instant::min();

@@ -11,7 +11,6 @@
 #include "common/base/prefetch.h"
 #include "protocol/lease/contact.h"
 #include "protocol/lease/pause_detector.h"
-#include "protocol/lease/progress.h"
 #include "protocol/lease/pulse.h"
 
 namespace weir::lease {
@@ -21,7 +20,7 @@ using LeasePeriod = uint64_t;
 // While it has none, and for writes that depend on no lease.
 inline constexpr LeasePeriod kNoLeasePeriod = 0;
 
-// When a Redis write began to wait, as far as its port can tell. Its client may give up 100 ms
+// No later than a Redis write's client sent it, and nothing moves it. The client may give up 100 ms
 // later, so the write is due one lease's length after `at`, or at the expiry of its lease period if
 // that is sooner. Its owner logs it only if no other connection has used its keys since it was due.
 struct Birth {
@@ -237,8 +236,6 @@ class LeasePeriods {
 struct Origin {
   LeasePeriods& lease_periods;
   Birth birth;
-  // Of their connection, if they may be born anew. It outlasts them.
-  const Progress* progress = nullptr;
   // The command may outlast its due time. If it does, its keys are reserved for a second try.
   bool is_long = false;
 };

@@ -45,6 +45,22 @@ TEST_F(PatienceTest, ALoadIsPatientButNotASingleWriteUnlessItSaysSo) {
   EXPECT_FALSE(IsPatient());
 }
 
+TEST_F(PatienceTest, NorIsABusyConnectionWithFewWritesWaiting) {
+  Send(10, "SET {} v\n");
+  for (int i = 0; i < 1000; ++i) {
+    Send(1, "SET {} v\n");
+    store.Step(0);
+    store.Step(0);
+    ASSERT_FALSE(IsPatient());
+  }
+}
+
+TEST_F(PatienceTest, NorOneLargeWriteThatComesInPieces) {
+  peer.unsent.Append(Encoding({"SET", "k", std::string(kValueSizeMax, 'v')}));
+  while (store.pending_count() == 0) rig.Turn();
+  EXPECT_FALSE(IsPatient());
+}
+
 TEST_F(PatienceTest, ItLastsWhileTheStoreTakesSomeOfItsWrites) {
   Send(200, "SET {} v\n");
   for (int i = 0; i < 20; ++i) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/reads/snapshot_id.h"
+#include "common/io/net/input_dates.h"
 #include "common/rpc/overload.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/owner_calls.h"
@@ -47,10 +48,15 @@ struct Peer {
   // Moves bytes both ways, as one turn would.
   void Exchange() {
     if (closed()) return;
+    if (!paused && unsent.empty()) dates.OnEmpty(now);
     if (!paused && (resumed || !unsent.empty())) {
       if (!std::exchange(resumed, false)) {
         const std::string_view arriving = unsent.view().substr(0, packet_size);
         unused.Append(arriving);
+        dates.OnRead(arriving.size(), /*emptied=*/true, now, now, [this] {
+          return io::InputDates::Flow{.window = packet_size,
+                                      .packet_size_max = inflow.packet_size_max};
+        });
         unsent.Consume(arriving.size());
       }
       if (!unused.empty()) unused.Consume(receiver->OnData(unused.view()));
@@ -78,6 +84,8 @@ struct Peer {
   bool backed_up = false;
   bool finished = false;
   io::Stream::Inflow inflow;
+  Instant now;
+  io::InputDates dates{Instant()};
 };
 
 class FakeStream : public io::Stream {
@@ -91,6 +99,7 @@ class FakeStream : public io::Stream {
   void Pause(bool paused) override { peer_.resumed |= std::exchange(peer_.paused, paused); }
   void Finish() override { peer_.finished = true; }
   bool ever_connected() const override { return true; }
+  Instant input_sent_after() const override { return peer_.dates.sent_after(); }
   Inflow Acknowledge() override { return peer_.inflow; }
 
  private:
@@ -318,7 +327,10 @@ struct Rig {
   // The store does nothing.
   void Turn(Duration length = 1us) {
     loop.Turn(length);
-    for (Peer& each : peers) each.Exchange();
+    for (Peer& each : peers) {
+      each.now = loop.now();
+      each.Exchange();
+    }
   }
   void Send(std::string_view bytes) {
     peer.unsent.Append(bytes);

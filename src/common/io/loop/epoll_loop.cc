@@ -18,6 +18,7 @@ namespace {
 // The kernel's default of 50 us would dwarf the injected latency of a verb.
 constexpr Duration kTimerSlack = 1us;
 // Sleeping costs about this much CPU, so a shorter wait is cheaper polled, and ends on time.
+constexpr Duration kCrowdPollPeriod = 1ms;
 constexpr Duration kPollLength = 15us;
 // Turns closer together than this are not worth a sleep.
 constexpr Duration kSpacingMin = 50us;
@@ -346,7 +347,9 @@ void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
   }
   const Instant end = Now() + left;
   Visit(other_visits_, has_crowd ? end - left / 2 : end);
-  if (has_crowd) ServeCrowd(std::max(end, Now() + left / 2));
+  // Only a poll shows since when a quiet crowd has been so.
+  if (has_crowd || (has_had_crowd_ && now() >= crowd_polled_at_ + kCrowdPollPeriod))
+    ServeCrowd(std::max(end, Now() + left / 2));
   // For what the loop sends to itself.
   set_share_end(ShareOf(Now() + input_time / 2, 1));
 }
@@ -384,21 +387,30 @@ void EpollLoop::Visit(std::vector<uint64_t>& ids, Instant end) {
   }
 }
 
-// Epoll puts what it has reported behind what it has not, so all get their turn.
+// Epoll puts what it has reported behind what it has not, so all get their turn. And when it
+// reports one again, it has reported all that were ready the last time.
 void EpollLoop::ServeCrowd(Instant end) {
   if (crowd_ready_.empty()) {
+    crowd_polled_at_ = Now();
     const int count = epoll_wait(crowd_epoll_.get(), crowd_events_.data(), kCrowdEventCountMax, 0);
-    crowd_ready_ = std::span(crowd_events_).first(std::max(count, 0));
+    if (count < 0) return;
+    crowd_ready_ = std::span(crowd_events_).first(count);
   }
-  if (std::to_address(crowd_ready_.end()) == std::to_address(crowd_events_.end())) NoteInputLeft();
+  const bool has_more = std::to_address(crowd_ready_.end()) == std::to_address(crowd_events_.end());
+  if (has_more) NoteInputLeft();
   crowd_size_ = 0;
   set_share_end(ShareOf(end, 1));
   while (!crowd_ready_.empty()) {
     const epoll_event event = crowd_ready_.front();
     crowd_ready_ = crowd_ready_.subspan(1);
-    if (Watcher** watcher = watchers_.Find(event.data.u64)) (*watcher)->OnEvents(event.events);
-    if (ShareIsUsed()) return;
+    if (Watcher** watcher = watchers_.Find(event.data.u64)) {
+      const Instant last_poll = std::exchange((*watcher)->polled_at_, crowd_polled_at_);
+      crowd_served_until_ = std::max(crowd_served_until_, last_poll);
+      (*watcher)->OnEvents(event.events);
+    }
+    if (ShareIsUsed()) break;
   }
+  if (crowd_ready_.empty() && !has_more) crowd_served_until_ = crowd_polled_at_;
 }
 
 void EpollLoop::PostSoon(EpollLoop& to, Task task) {

@@ -77,6 +77,8 @@ class EpollLoop final : public EventLoop {
     return crowd_size_ < kCrowdSizeMax ? kReadBufferSize : kLeanRation;
   }
   void CountCrowdBytes(size_t size) { crowd_size_ += size; }
+  // Each connection of the crowd that was ready at that time has been served since.
+  Instant crowd_served_until() const { return crowd_served_until_; }
   // A socket was read or written. If that `fell_short` of all there was to move, the rest should
   // not wait.
   void CountSocketCall(bool fell_short) {
@@ -165,6 +167,9 @@ class EpollLoop final : public EventLoop {
   std::vector<uint64_t> other_visits_;
   std::array<epoll_event, kCrowdEventCountMax> crowd_events_{};
   std::span<epoll_event> crowd_ready_;  // Those of them that have yet to be served.
+  Instant crowd_polled_at_;             // No later than they were reported.
+  Instant crowd_served_until_;
+  bool has_had_crowd_ = false;
   bool fell_short_ = false;
   Phase phase_;
   Instant turn_start_;
@@ -203,7 +208,9 @@ class Watcher {
   }
 
   explicit Watcher(EpollLoop& loop, bool in_crowd = false, Rank rank = Rank::kOther)
-      : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd), rank_(rank) {}
+      : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd), rank_(rank) {
+    loop.has_had_crowd_ |= in_crowd;
+  }
   ~Watcher();
 
   // There may be no events, after Revisit().
@@ -258,6 +265,7 @@ class Watcher {
   FileDescriptor socket_;
   std::optional<uint32_t> watched_;
   uint32_t events_ = 0;  // For its next visit.
+  Instant polled_at_;    // When the crowd's epoll last reported it.
   uint64_t used_renewal_ = 0;
   bool dirty_ = false;
   bool held_ = false;

@@ -8,6 +8,7 @@
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/io/net/connection_pool.h"
+#include "common/io/net/socket_stream.h"
 
 namespace weir::io {
 namespace {
@@ -55,6 +56,7 @@ class Acceptor final : Watcher {
  private:
   struct Caller {
     SocketAddress address;
+    Instant opened_after;
     std::optional<Opener> opener;
   };
 
@@ -107,15 +109,19 @@ class Acceptor final : Watcher {
 
   void Welcome(FileDescriptor socket, const SocketAddress& address) {
     const Credentials& credentials = port_.guard.credentials;
+    const Instant opened_after =
+        port_.own_protocol ? Instant::min() : SocketStream::OpenedAfter(socket);
     if (!port_.own_protocol && !credentials.tls) {
       TuneConnection(socket, /*own_protocol=*/false);
-      return HandOver(port_.choose({}), {std::move(socket)});
+      return HandOver(port_.choose({}),
+                      {.socket = std::move(socket), .opened_after = opened_after});
     }
     std::optional<Handshake> handshake;
     if (port_.own_protocol) handshake.emplace(Handshake::Side::kNode, credentials);
     const uint64_t id = callers_.Add();
     Caller& caller = *callers_.Find(id);
     caller.address = address;
+    caller.opened_after = opened_after;
     caller.opener.emplace(loop(), credentials, std::move(handshake),
                           [this, id](auto greeted) { OnGreeted(id, std::move(greeted)); });
     caller.opener->Accept(std::move(socket), port_.guard.tls_demand);
@@ -123,6 +129,7 @@ class Acceptor final : Watcher {
 
   void OnGreeted(uint64_t id, absl::StatusOr<Connection> connection) {
     const Caller& caller = *callers_.Find(id);
+    if (connection.ok()) connection->opened_after = caller.opened_after;
     const absl::Status status =
         connection.ok() ? Admit(*caller.opener, *std::move(connection)) : connection.status();
     // A caller that merely hangs up is probing the port, or has changed its mind.

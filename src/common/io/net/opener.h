@@ -13,6 +13,7 @@ struct Connection {
   std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
   uint16_t wire_version = 0;        // 0 without Weir's handshake.
   JudgedPeer peer;
+  Instant opened_after = Instant::min();  // See Stream. It is set only on a plain port.
 };
 
 // Takes a connection through what comes before its first byte of payload: connecting, TLS's

@@ -87,6 +87,12 @@ std::optional<tcp_info> InfoOf(const FileDescriptor& socket) {
   return info;
 }
 
+size_t UnreadSize(const FileDescriptor& socket) {
+  int size = 0;
+  ioctl(socket.get(), FIONREAD, &size);
+  return size;
+}
+
 // Since data last went either way.
 Duration QuietTime(const FileDescriptor& socket) {
   const tcp_info info = InfoOf(socket).value_or(tcp_info{});
@@ -104,6 +110,15 @@ ArrivalClock::Reading SocketStream::ReadClocks() {
   return {DurationOf(wall), Now()};
 }
 
+// The peer had to wait for this side's packet of TCP's handshake. If that was sent twice, there is
+// no telling when the first one left.
+Instant SocketStream::OpenedAfter(const FileDescriptor& accepted) {
+  const Instant now = Now();
+  const std::optional<tcp_info> info = InfoOf(accepted);
+  if (!info || info->tcpi_total_retrans > 0) return Instant::min();
+  return now - info->tcpi_last_data_sent * 1ms - info->tcpi_rtt * 1us - kJiffy;
+}
+
 SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
                            std::optional<Purpose> purpose)
     : Watcher(loop, /*in_crowd=*/false, purpose ? RankOfAnswers(purpose->service) : Rank::kAnswers),
@@ -116,10 +131,12 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
     : Watcher(loop, /*in_crowd=*/!service),
       traffic_(TrafficOf(service)),
       tls_(std::move(connection.tls)),
+      opened_after_(connection.opened_after),
       ever_connected_(true),
       wire_version_(connection.wire_version) {
   Exchange(std::move(connection.socket));
   WatchPeer(std::move(connection.peer));
+  if (tls_ && in_crowd()) dates_.OnHeldBack(Now(), AskForFlow());
 }
 
 SocketStream::~SocketStream() {
@@ -192,6 +209,11 @@ void SocketStream::Linger() {
 void SocketStream::Pause(bool paused) {
   if (paused_ == paused) return;
   paused_ = paused;
+  if (in_crowd()) {
+    NoteIfEmpty();
+    watched_since_ = Instant::max();
+    if (!paused) dates_.OnHeldBack(Now(), AskForFlow());
+  }
   MarkDirty();
   if (!paused) Later([this] { OfferRemainder(); });
 }
@@ -214,23 +236,13 @@ std::string SocketStream::peer_address() const {
   return peer.ToString();
 }
 
-// The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
-// sent twice, there is no telling when the first one left.
-Instant SocketStream::opened_after() const {
-  const Instant now = Now();
-  const std::optional<tcp_info> info = InfoOf(socket());
-  if (!info || info->tcpi_total_retrans > 0) return Instant::min();
-  return now - info->tcpi_last_data_sent * 1ms - info->tcpi_rtt * 1us - kJiffy;
-}
-
 Stream::Inflow SocketStream::Acknowledge() {
   const int on = 1;
   setsockopt(socket().get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
-  int unread = 0;
-  ioctl(socket().get(), FIONREAD, &unread);
+  const size_t unread = UnreadSize(socket());
   const Instant now = Now();
   const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
-  return {.unread = static_cast<size_t>(unread) + (tls_ ? tls_->unfinished_size() : 0),
+  return {.unread = unread + (tls_ ? tls_->unfinished_size() : 0),
           .round_trip = info.tcpi_rtt * 1us,
           .last_arrival = now - info.tcpi_last_data_recv * 1ms - kJiffy,
           .packet_count = info.tcpi_data_segs_in,
@@ -238,19 +250,17 @@ Stream::Inflow SocketStream::Acknowledge() {
           .packet_size_max = info.tcpi_snd_mss};
 }
 
-// Under TLS the socket holds more bytes than it was given, so less seems to have arrived.
-Outflow::State SocketStream::AskKernel() const {
-  int held = 0;
-  if (ioctl(socket().get(), TIOCOUTQ, &held) != 0) return {};
+InputDates::Flow SocketStream::AskForFlow() const {
   const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
-  const Instant now = Now();
-  const bool is_backed_up = info.tcpi_notsent_bytes > 0;
-  return {.arrived_size = sent_size_ - std::min<uint64_t>(sent_size_, held),
-          .acknowledged_by = std::min(now, now - info.tcpi_last_ack_recv * 1ms + kJiffy),
-          .least_round_trip = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us,
-          .is_backed_up = is_backed_up,
-          .peer_is_full =
-              is_backed_up && info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss};
+  return {.unread = UnreadSize(socket()),
+          .window = info.tcpi_rcv_ssthresh,
+          .packet_size_max = info.tcpi_snd_mss,
+          .round_trip = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us};
+}
+
+void SocketStream::NoteIfEmpty() {
+  const Instant served_until = loop().crowd_served_until();
+  if (served_until > watched_since_) dates_.OnEmpty(served_until);
 }
 
 void SocketStream::OnEvents(uint32_t events) {
@@ -331,6 +341,12 @@ ssize_t SocketStream::Receive(std::span<char> room) {
           ? now.wall
           : DurationOf(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp)))),
       now);
+  if (in_crowd()) {
+    NoteIfEmpty();
+    if (watched_since_ != Instant::max()) watched_since_ = now.steady;
+    dates_.OnRead(count, /*emptied=*/std::cmp_less(count, room.size()), began, now.steady,
+                  [this] { return AskForFlow(); });
+  }
   loop().totals().Add(LoopTotals::kReceives);
   loop().totals().Add(LoopTotals::kReceiving, Now() - began);
   traffic_.input_waits.Observe(std::max<Duration>(began - arrivals_.arrival(), 0ns));
@@ -389,6 +405,8 @@ void SocketStream::Flush() {
   const uint32_t events = (paused_ || input_ended_ ? 0U : EPOLLIN) | (backed_up_ ? EPOLLOUT : 0U);
   if (absl::Status status = Watch(events); !status.ok()) {
     Later([this, status] { Close(status); });
+  } else if (in_crowd() && !paused_ && watched_since_ == Instant::max()) {
+    watched_since_ = Now();
   }
 }
 
@@ -426,7 +444,6 @@ int SocketStream::Send(size_t size_max) {
   const ssize_t count = sendmsg(socket().get(), &message, MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN ? 0 : errno;
   output_.Consume(count);
-  sent_size_ += count;
   CountSent(count, !output_.empty(), began);
   return 0;
 }
@@ -443,7 +460,6 @@ int SocketStream::SendEncrypted(size_t size_max) {
     const bool all_went = records.empty();
     if (all_went) {
       size += encrypted_size_;
-      sent_size_ += encrypted_size_;
       output_.Consume(std::exchange(encrypted_size_, 0));
       unsent_records_ = Buffer();
     } else if (fresh) {

@@ -3,13 +3,13 @@
 #include "common/base/byte_queue.h"
 #include "common/io/net/arrival_clock.h"
 #include "common/io/net/connector.h"
-#include "common/io/net/outflow.h"
+#include "common/io/net/input_dates.h"
 
 namespace weir::io {
 
 // A TCP connection on an EpollLoop. It sends once in a period of the loop, unless it has enough to
 // fill packets.
-class SocketStream final : public Stream, public Outflow, Watcher {
+class SocketStream final : public Stream, Watcher {
  public:
   // Holding this much back would save no packets.
   static constexpr size_t kFullSendSize = 64 * kKiB;
@@ -37,6 +37,9 @@ class SocketStream final : public Stream, public Outflow, Watcher {
   SocketStream(EpollLoop& loop, Connection connection, std::optional<Service> service);
   ~SocketStream() override;
 
+  // For Connection::opened_after. Nothing may have been sent yet.
+  static Instant OpenedAfter(const FileDescriptor& accepted);
+
   void Start(Receiver& receiver) override;
   Buffer& Output() override {
     MarkDirty();
@@ -56,10 +59,9 @@ class SocketStream final : public Stream, public Outflow, Watcher {
   bool ever_connected() const override { return ever_connected_; }
   uint16_t wire_version() const override { return wire_version_; }
   std::string peer_address() const override;
-  Instant opened_after() const override;
+  Instant opened_after() const override { return opened_after_; }
+  Instant input_sent_after() const override { return dates_.sent_after(); }
   Inflow Acknowledge() override;
-  uint64_t output_size() const override { return sent_size_ + output_.size(); }
-  State AskKernel() const override;
 
   void set_source(Source& source) { source_ = &source; }
   void AskToFill() { MarkDirty(); }
@@ -85,6 +87,9 @@ class SocketStream final : public Stream, public Outflow, Watcher {
   // Like recv(), and notes when the bytes arrived.
   ssize_t Receive(std::span<char> room);
   static ArrivalClock::Reading ReadClocks();
+  InputDates::Flow AskForFlow() const;
+  // Before it is read or paused.
+  void NoteIfEmpty();
   void OnInputEnded();
   void Offer(std::string_view bytes);
   void OfferRemainder();
@@ -120,9 +125,12 @@ class SocketStream final : public Stream, public Outflow, Watcher {
   // taken all their records, of which these are the rest.
   Buffer unsent_records_;
   size_t encrypted_size_ = 0;
-  uint64_t sent_size_ = 0;  // Of the output that the socket has taken.
-  Buffer remainder_;        // Input that the receiver has not used.
+  Buffer remainder_;  // Input that the receiver has not used.
   ArrivalClock arrivals_{ReadClocks()};
+  // These three are kept only in a crowd. The last is since when epoll would have reported input.
+  Instant opened_after_ = Instant::min();
+  InputDates dates_{std::max(opened_after_, Instant())};
+  Instant watched_since_ = Instant::max();
   Instant held_since_;
   bool yielded_ = false;      // The remainder is offered again before more is read.
   bool unread_ = false;       // The last read filled its room.

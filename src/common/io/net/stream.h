@@ -97,8 +97,11 @@ class Stream {
 
   // As host:port. Empty unless the stream has a socket of its own.
   virtual std::string peer_address() const { return ""; }
-  // For an accepted stream, before any output: the peer has sent no input before this time.
+  // These two are for a stream that a plain port has accepted. The peer connected after this time.
   virtual Instant opened_after() const { return Instant::max(); }
+  // For OnData(): the peer sent none of the new bytes before this time, unless the network has
+  // delayed them.
+  virtual Instant input_sent_after() const { return Instant(); }
 
   struct Inflow {
     // Input that has arrived, and has yet to be offered. Under TLS it shrinks on the way.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/numbers.h"
+#include "protocol/wire/owner_calls.h"
 #include "protocol/wire/secondary_calls.h"
 #include "proxy/resp/syntax/long_reply.h"
 
@@ -88,7 +89,12 @@ std::vector<std::string_view> Plan::Keep(std::span<const std::string_view> words
 }
 
 void WriteFailure(Writer reply, Status status) {
-  reply.Error(fmt::format("{} {}", ErrorPrefix(status), status.message));
+  // The owner cannot add that itself, as ports know its refusal by its exact words.
+  const std::string_view advice =
+      status.message == wire::Write::kOvertaken
+          ? "; a bulk load that never gives a write up may send CLIENT BULK ON first"
+          : "";
+  reply.Error(fmt::format("{} {}{}", ErrorPrefix(status), status.message, advice));
 }
 
 void WriteExecFailure(Writer reply, Status status) {

@@ -39,11 +39,6 @@ constexpr size_t kUsualSize = 128;
 constexpr size_t kWarmingSize = 4 * kKiB;
 constexpr size_t kPrefetchDistance = kKiB;
 
-// In a lease's length: replies from the reserve, and looks at what has arrived. TCP may acknowledge
-// only every second reply, or only after 40 ms.
-constexpr int kReplyCount = 6;
-constexpr int kLookCount = 12;
-
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
@@ -94,7 +89,7 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
       pipeline_(shared.loop, shared.store, shared.options, shared.requests,
                 shared.connection_scheduler, *this),
       fence_(shared.loop, shared.options.origin ? &shared.options.origin->lease_periods : nullptr,
-             pipeline_.progress(), *stream_,
+             *stream_,
              [this] {
                if (wait_ == Wait::kFence) shared_.connection_scheduler.Call(*this);
              }),
@@ -125,22 +120,14 @@ size_t Connection::OnData(std::string_view bytes) {
     if (session_.authenticated) last_progress_ = shared_.loop.now();
     return bytes.size();
   }
-  const bool was_idle = wait_ == Wait::kInput && input_.empty() && pipeline_.empty() && !reserve_;
-  const Instant arrival = fence_.OnReceived(bytes, next_start_);
-  if (was_idle) {
-    receipts_.Forget();
-    pipeline_.progress().Excuse(arrival);
-  }
+  fence_.OnReceived(bytes, next_start_);
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();
   record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
-    if (was_idle) {
-      burst_ = {};
-      replies_renew_ = load_has_waited_ = false;
-    }
+    if (pipeline_.empty()) burst_ = {};
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
     if (!input.empty()) {
@@ -167,54 +154,6 @@ void Connection::OnCalled() {
            (input.empty() ? !input_.empty() : input_.ExtendFront());
   }
   AfterCommands();
-}
-
-void Connection::OnReplies() {
-  if (reserve_) {
-    reserve_review_.Schedule();
-  } else if (replies_renew_) {
-    AwaitReceipt();
-  }
-}
-
-void Connection::AwaitReceipt() {
-  if (!stream_ || shared_.options.origin == nullptr) return;
-  receipts_.OnReplies(shared_.loop.now());
-  if (receipts_.awaits_any()) receipts_timer_.Within(pipeline_.progress().length() / kLookCount);
-}
-
-void Connection::CollectReceipts() {
-  const Instant now = shared_.loop.now();
-  const Duration length = pipeline_.progress().length();
-  receipts_.Collect(now);
-  if (receipts_.awaits_any() && (!pipeline_.empty() || now < receipts_.replied_at() + length))
-    receipts_timer_.After(length / kLookCount);
-}
-
-size_t Connection::ReserveCount() const {
-  if (stop_began_ || shared_.options.origin == nullptr || !replies_renew_) return 0;
-  if (load_has_waited_ && IsBulk() &&
-      (!pipeline_.empty() || (wait_ != Wait::kInput && !session_.quitting && HasRoom()))) {
-    return ReplyReserve::kLoadCount;
-  }
-  return pipeline_.size() >= Burst::kLongCount ? ReplyReserve::kDeepCount : 0;
-}
-
-void Connection::ReleaseReserve() {
-  if (!reserve_) return;
-  const Duration spacing = std::min<Duration>(pipeline_.progress().length() / kReplyCount, 1s);
-  const size_t wanted_count = ReserveCount();
-  const bool is_due =
-      shared_.loop.now() >= receipts_.replied_at() + spacing && reserve_->count() > 0;
-  const size_t kept_count = std::min(wanted_count, reserve_->count() - (is_due ? 1 : 0));
-  if (reserve_->Release(kept_count, stream_->Output())) AwaitReceipt();
-  if (wanted_count == 0) {
-    reserve_.reset();
-    load_has_waited_ = false;
-    if (session_.quitting || stop_began_ || AwaitsReader()) ReviewSoon();
-  } else if (reserve_->count() > 0) {
-    reserve_timer_.NoLaterThan(receipts_.replied_at() + spacing);
-  }
 }
 
 // Nothing points into the input afterwards.
@@ -249,7 +188,10 @@ Connection::Wait Connection::BeginCommands(std::string_view& input,
     }
     const bool is_long = next_->is_long();
     if (is_long && !visit.HasTimeForLongStep()) return Wait::kTurn;
-    if (next_->is_write()) {
+    if (session_.bulk == true) {
+      // Its client has given up the protection from late writes.
+      next_->birth = {};
+    } else if (next_->is_write()) {
       const InputFence::Verdict verdict = fence_.Judge(next_start_, next_end_, next_->birth);
       if (verdict == InputFence::Verdict::kWait) return Wait::kFence;
       if (verdict == InputFence::Verdict::kRefuse) {
@@ -285,10 +227,10 @@ bool Connection::ShedsNext() {
   using enum rpc::Overload::Kind;
   const Instant now = shared_.loop.now();
   const bool writes = next_->plan.writes();
-  burst_.Add(writes, next_end_ - next_start_);
-  if (!replies_renew_ && burst_.is_long(0)) JudgeBurst();
-  constexpr size_t kModestCount = ConnectionScheduler::kModestCount;
   const size_t size = next_end_ - next_start_;
+  burst_.Add(writes);
+  if (!burst_.is_long() && burst_.Measure(pipeline_.size() + 1, size, 0)) ReviewPatience();
+  constexpr size_t kModestCount = ConnectionScheduler::kModestCount;
   const size_t unparsed_size = received_size_ - parsed_size_;
   // A client that does not read its replies has no use for a prompt refusal.
   const bool reads = unsent() <= kUnreadSize;
@@ -306,11 +248,8 @@ bool Connection::ShedsNext() {
 // its data, while holding back the second costs only its time.
 bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
 
-bool Connection::JudgeBurst() {
-  replies_renew_ = session_.bulk == true || burst_.is_long(input_.size());
-  const bool is_load = replies_renew_ && IsBulk();
-  pipeline_.SetPatient(is_load);
-  return is_load;
+void Connection::ReviewPatience() {
+  pipeline_.SetPatient(session_.bulk == true || (burst_.is_long() && IsBulk()));
 }
 
 bool Connection::Parse(std::string_view& input) {
@@ -389,12 +328,8 @@ void Connection::SubmitError(std::string_view error, std::string_view command_na
 }
 
 void Connection::AfterCommands() {
-  if (JudgeBurst() && wait_ != Wait::kInput) load_has_waited_ = true;
-  if (reserve_) {
-    reserve_review_.Schedule();
-  } else if (ReserveCount() > 0) {
-    reserve_.emplace();
-  }
+  burst_.Measure(pipeline_.size() + (next_ ? 1 : 0), next_end_ - next_start_, input_.size());
+  ReviewPatience();
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   held_replies_.OnWaiting(/*for_input=*/wait_ == Wait::kInput && !session_.quitting);
@@ -415,14 +350,13 @@ bool Connection::OnEndOfInput() {
 void Connection::OnClose(const absl::Status& /*reason*/) { Close(); }
 
 Buffer& Connection::Output() {
-  if (reserve_) return reserve_->output();
   if (stream_) return stream_->Output();
   discarded_ = Buffer();
   return discarded_;
 }
 
 void Connection::Splice(Buffer& reply) {
-  if (stream_ && !reserve_) return stream_->Splice(reply);
+  if (stream_) return stream_->Splice(reply);
   Output().Append(reply.view());
   reply.Clear();
 }
@@ -461,8 +395,7 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent() +
-         (reserve_ ? reserve_->held_size() : 0);
+         session_.held_size() + held_replies_.size() + pipeline_.held_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -499,7 +432,6 @@ void Connection::PauseOrRead() {
   const bool reads = ShouldRead();
   if (!reads && IsServed()) backlog_.OnOverflow(shared_.loop.now());
   stream_->Pause(!reads);
-  fence_.OnPause(!reads);
 }
 
 void Connection::CountInput() {
@@ -528,14 +460,11 @@ bool Connection::HasBacklogRoom() const {
 
 void Connection::Review() {
   if (stream_) DeclareHeldSize();
-  ReleaseReserve();
   if (stop_began_) ReviewStop();
   if (session_.quitting) return ReviewEnd();
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
   if (HasRoom()) {
-    // A client that had replies to read has not waited in vain.
-    if (std::exchange(watched_unsent_size_, 0) > 0 && replies_renew_)
-      pipeline_.progress().Excuse(shared_.loop.now());
+    watched_unsent_size_ = 0;
     return shared_.connection_scheduler.Call(*this);
   }
   wait_ = Wait::kRoom;
@@ -606,9 +535,6 @@ void Connection::Close() {
   shared_.options.clients->Remove(record_);
   fence_.OnClosed();
   stream_.reset();
-  reserve_.reset();
-  receipts_.Forget();
-  replies_renew_ = false;
   session_.quitting = true;
   session_.transaction.reset();
   session_.ForgetWatches();

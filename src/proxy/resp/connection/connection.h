@@ -11,8 +11,6 @@
 #include "proxy/resp/connection/held_replies.h"
 #include "proxy/resp/connection/input_fence.h"
 #include "proxy/resp/connection/pipeline.h"
-#include "proxy/resp/connection/receipts.h"
-#include "proxy/resp/connection/reply_reserve.h"
 #include "proxy/resp/syntax/parser.h"
 
 namespace weir::resp {
@@ -72,8 +70,6 @@ class Connection final : io::Stream::Receiver,
 
   Buffer& Output() override;
   void Splice(Buffer& reply) override;
-  ReplyReserve* reserve() override { return reserve_ ? &*reserve_ : nullptr; }
-  void OnReplies() override;
   size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
   void OnProgress() override;
   void OnShed() override;
@@ -90,13 +86,7 @@ class Connection final : io::Stream::Receiver,
   bool Parse(std::string_view& input);
   bool ShedsNext();
   bool IsBulk() const;
-  // True if it is a bulk load.
-  bool JudgeBurst();
-  // How many replies to keep back now.
-  size_t ReserveCount() const;
-  void ReleaseReserve();
-  void AwaitReceipt();
-  void CollectReceipts();
+  void ReviewPatience();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit, size_t load);
   void Submit(std::unique_ptr<Request> request, size_t load = 0);
@@ -132,11 +122,6 @@ class Connection final : io::Stream::Receiver,
   Pipeline pipeline_;
   HeldReplies held_replies_{shared_.loop, [this] { SubmitHeldReplies(); }};
   Buffer discarded_;
-  Receipts receipts_{dynamic_cast<const io::Outflow*>(stream_.get()), pipeline_.progress()};
-  io::Timer receipts_timer_{shared_.loop, [this] { CollectReceipts(); }};
-  std::optional<ReplyReserve> reserve_;
-  io::Deferred reserve_review_{shared_.loop, [this] { ReleaseReserve(); }};
-  io::Timer reserve_timer_{shared_.loop, [this] { ReleaseReserve(); }};
 
   ByteQueue input_;
   std::unique_ptr<Request> next_;  // Parsed, but not begun.
@@ -153,8 +138,6 @@ class Connection final : io::Stream::Receiver,
   Instant answered_at_ = Instant::min();
   Burst burst_;
   Wait wait_ = Wait::kInput;
-  bool replies_renew_ = false;  // The writes of a short burst are never born anew.
-  bool load_has_waited_ = false;
   bool input_ended_ = false;
   bool dismissed_ = false;
   bool output_ended_ = false;

@@ -42,7 +42,6 @@ class Fence : public testing::Test {
     Run(30ms);
     return std::exchange(peer_->received, "");
   }
-  Instant RenewedBirth() const { return origin_.progress->Renewed(origin_.birth.at); }
   void Partition() {
     in_reach_ = false;
     Run(1s);
@@ -255,7 +254,7 @@ TEST_F(Fence, WhatTheClientHadToKeepWhileNothingMovedIsAsOldAsThat) {
   constexpr int kCount = 50'000;  // More than the port reads while the store stands still.
   std::vector<Instant> births;
   rig_.store.admit_write = [&] {
-    births.push_back(RenewedBirth());
+    births.push_back(origin_.birth.at);
     return Status{};
   };
   const Instant sent = rig_.loop.now();
@@ -265,92 +264,64 @@ TEST_F(Fence, WhatTheClientHadToKeepWhileNothingMovedIsAsOldAsThat) {
   ASSERT_FALSE(peer_->unsent.empty());
   Run(3s);
   ASSERT_EQ(births.size(), kCount);
-  EXPECT_LE(std::ranges::max(births), sent + 50ms);
+  EXPECT_LE(std::ranges::max(births), sent);
 
   const Instant later = rig_.loop.now();
   Ask("SET k new\r\n");
   EXPECT_GE(births.back(), later);
 }
 
-TEST_F(Fence, OnlyTheWritesOfALongPipelineAreBornAnewByItsReplies) {
-  for (const int count : {20, 200}) {
-    Instant birth;
+TEST_F(Fence, NoReplyMovesTheBirthsOfAPipelineHoweverLong) {
+  for (const int count : {20, 200, 2000}) {
+    std::vector<Instant> births;
     rig_.store.admit_write = [&] {
-      birth = RenewedBirth();
+      births.push_back(origin_.birth.at);
       return Status{};
     };
     const Instant sent = rig_.loop.now();
     for (int index = 0; index < count; ++index)
-      peer_->unsent.Append("GET k\r\nINCR n\r\nMGET k n\r\n");
-    Run(2s);
-    EXPECT_TRUE(count == 20 ? birth == sent : birth > sent + 200ms) << count;
+      peer_->unsent.Append("GET k\r\nSET n 1\r\nMGET k n\r\n");
+    Run(10s);
+    EXPECT_THAT(births, testing::AllOf(testing::SizeIs(count), testing::Each(sent))) << count;
   }
 }
 
-TEST_F(Fence, ALoadsClientKeepsHearingRepliesDuringAStall) {
-  constexpr size_t kCount = 20'000;
-  for (const Duration stall : {2s, 6s}) {
-    size_t late_count = 0;
-    rig_.store.admit_write = [&] {
-      late_count += RenewedBirth() + 90ms <= rig_.loop.now() ? 1 : 0;
-      return Status{};
-    };
-    for (size_t count = 0; count < kCount; ++count)
-      peer_->unsent.Append(fmt::format("SET {} v\r\n", count));
-    while (peer_->received.empty()) Run(1ms);
-    Duration longest_silence{};
-    Instant heard = rig_.loop.now();
-    for (const Instant end = heard + stall; rig_.loop.now() < end;) {
-      const size_t size_before = peer_->received.size();
-      rig_.Turn(1ms);
-      if (peer_->received.size() > size_before) heard = rig_.loop.now();
-      longest_silence = std::max(longest_silence, rig_.loop.now() - heard);
-    }
-    Run(3s);
-    EXPECT_EQ(std::exchange(peer_->received, "").size(), kCount * 5);
-    EXPECT_EQ(longest_silence < 90ms, stall == 2s);
-    EXPECT_EQ(late_count == 0, stall == 2s);
-  }
+TEST_F(Fence, NorDoesAClientThatBeginsToReadItsReplies) {
+  rig_.store.data["large"] = std::string(100 * kKiB, 'v');
+  peer_->reads = false;
+  const Instant sent = rig_.loop.now();
+  for (int count = 0; count < 400; ++count) peer_->unsent.Append("GET large\r\n");
+  peer_->unsent.Append("SET k late\r\n");
+  Run(1s);
+  ASSERT_EQ(rig_.store.data["k"], "first");
+  peer_->reads = true;
+  Run(1s);
+  ASSERT_EQ(rig_.store.data["k"], "late");
+  EXPECT_EQ(origin_.birth.at, sent);
 }
 
-TEST_F(Fence, ADeepPipelineStaysInTimeBehindOneSlowAnswerForAWhile) {
-  constexpr int kAheadCount = 30;
-  struct Case {
-    int behind_count;
-    Duration stall;
-    bool is_in_time;
-  };
-  // Until it has seen small values, a connection sends few lookups at once.
-  for (int count = 0; count < 12; ++count) Ask("GET k\r\n");
-  for (const auto [behind_count, stall, is_in_time] :
-       {Case{200, 300ms, true}, Case{200, 600ms, false}, Case{120, 100ms, false}}) {
-    Duration age{};
-    rig_.store.admit_write = [&] {
-      age = rig_.loop.now() - RenewedBirth();
-      return Status{};
-    };
-    for (int count = 0; count < kAheadCount; ++count)
-      peer_->unsent.Append(fmt::format("GET ahead{}\r\n", count));
-    peer_->unsent.Append("GET slow\r\nSET slow v\r\nDEL slow\r\n");
-    for (int count = 0; count < behind_count; ++count)
-      peer_->unsent.Append(fmt::format("GET behind{}\r\n", count));
+TEST_F(Fence, EachReplyToASteadyWriterLeavesAtOnceAfterAStall) {
+  size_t sent_count = 0;
+  for (int turn = 0; turn < 1000; ++turn) {
+    for (int count = 0; count < 30; ++count)
+      peer_->unsent.Append(fmt::format("SET k{} v\r\n", sent_count++));
     rig_.Turn(1ms);
-    ASSERT_EQ(rig_.store.pending_count(), kAheadCount + 1 + behind_count);
-    for (int step = 0; step < 2 * kAheadCount; ++step) rig_.store.Step(0);
-    Instant heard = rig_.loop.now();
-    Duration longest_silence{};
-    for (const Instant end = heard + stall; rig_.loop.now() < end;) {
-      const size_t size_before = peer_->received.size();
-      rig_.Turn(1ms);
-      if (peer_->received.size() > size_before) heard = rig_.loop.now();
-      longest_silence = std::max(longest_silence, rig_.loop.now() - heard);
-    }
-    Run(10ms);
-    EXPECT_EQ(std::ranges::count(std::exchange(peer_->received, ""), '\n'),
-              kAheadCount + 3 + behind_count);
-    EXPECT_EQ(longest_silence < 90ms, is_in_time) << behind_count << " " << stall / 1ms;
-    EXPECT_EQ(age < 90ms, is_in_time) << behind_count << " " << stall / 1ms;
+    if (turn < 300 || turn > 450) rig_.store.AnswerAll();
   }
+  EXPECT_GE(peer_->received.size() / 5, sent_count - 60);
+}
+
+TEST_F(Fence, OnlyAConnectionThatSaysSoHasNoBirths) {
+  is_contended_ = false;
+  EXPECT_EQ(Ask("CLIENT BULK ON\r\nSET k loaded\r\n"), "+OK\r\n+OK\r\n");
+  EXPECT_EQ(origin_.birth.lease_period, lease::kNoLeasePeriod);
+  EXPECT_EQ(Ask("CLIENT BULK OFF\r\nSET k new\r\n"), "+OK\r\n+OK\r\n");
+  EXPECT_EQ(origin_.birth.lease_period, 1);
+}
+
+TEST_F(Fence, TheRefusalOfAnOvertakenWriteTellsALoadWhatToDo) {
+  rig_.store.admit_write = [] { return Status{Status::Code::kBusy, wire::Write::kOvertaken}; };
+  EXPECT_THAT(Ask("SET k late\r\n"), testing::HasSubstr("CLIENT BULK ON"));
 }
 
 TEST_F(Fence, ASlowCommandIsBornWithItsLastByte) {

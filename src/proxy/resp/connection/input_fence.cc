@@ -2,18 +2,16 @@
 
 #include <algorithm>
 
+#include "common/io/net/input_dates.h"
+
 namespace weir::resp {
 namespace {
 
-// A round lasts two round trips more.
-constexpr Duration kPause = 10ms;
-// After full packets the client may have more: TCP sends in bursts, and resends after 200 ms.
-constexpr Duration kLongPause = 250ms;
+using Dates = io::InputDates;
+
 // By then TCP has resent all that was in flight, and sends what it has queued in full packets.
 constexpr int kRoundCountMax = 8;
 constexpr size_t kBulkRoundSize = 64 * kKiB;
-// Four times what Linux lets a client queue by default.
-constexpr size_t kQueuedSizeMax = 16 * kMiB;
 constexpr Duration kMarkSpacing = 1ms;
 constexpr size_t kMarkCountMax = 256;
 
@@ -29,11 +27,10 @@ bool MayBeCut(uint64_t size, const io::Stream::Inflow& inflow) {
 
 }  // namespace
 
-InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
-                       const lease::Progress& progress, io::Stream& stream, Task on_moved)
+InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
+                       Task on_moved)
     : loop_(loop),
       lease_periods_(lease_periods),
-      progress_(progress),
       stream_(stream),
       on_moved_(std::move(on_moved)),
       lease_period_(lease_periods != nullptr
@@ -42,30 +39,14 @@ InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
       found_(lease_period_),
       timer_(loop, [this] { EndRound(); }) {}
 
-Instant InputFence::OnReceived(std::string_view bytes, uint64_t judged) {
-  if (lease_periods_ == nullptr) return loop_.now();
-  if (received_ >= old_end_) {
-    lease_period_ = found_;
-    if (!timer_.armed()) old_at_ = Instant::max();
-  }
-  // The kernel dates only the last of the bytes.
-  const Instant at = std::min({loop_.now() - stream_.input_age(), loop_.previous_turn(), old_at_});
+void InputFence::OnReceived(std::string_view bytes, uint64_t judged) {
+  if (lease_periods_ == nullptr) return;
+  if (received_ >= old_end_) lease_period_ = found_;
   DropMarksBefore(judged);
-  AddMark({received_, {at, lease_period_}});
+  AddMark({received_, {stream_.input_sent_after(), lease_period_}});
   received_ += bytes.size();
   if (!bytes.empty()) ends_with_line_ = bytes.back() == '\n';
   if (!IsCurrent()) BeginSearch(bytes.size());
-  return at;
-}
-
-void InputFence::OnPause(bool paused) {
-  if (paused == paused_at_.has_value() || lease_periods_ == nullptr) return;
-  if (paused) {
-    paused_at_ = loop_.now();
-  } else if (const auto gap = progress_.GapAfter(*std::exchange(paused_at_, {}), loop_.now())) {
-    old_at_ = std::min(old_at_, *gap);
-    BeginSearch(0);
-  }
 }
 
 // Input without a mark of its own counts as having come with the last.
@@ -123,7 +104,9 @@ void InputFence::BeginSearch(uint64_t size) {
 }
 
 // This turn may have begun long ago.
-void InputFence::BeginRound() { timer_.At(loop_.ExactNow() + kPause + 2 * inflow_.round_trip); }
+void InputFence::BeginRound() {
+  timer_.At(loop_.ExactNow() + Dates::kPause + 2 * inflow_.round_trip);
+}
 
 void InputFence::EndRound() {
   const Instant now = loop_.ExactNow();
@@ -147,9 +130,10 @@ void InputFence::EndRound() {
   const bool overdue = size > 0 && round_count_ >= kRoundCountMax;
   const bool caught_up =
       !backed_up &&
-      (packets_full_ ? now - flowed_at_ >= kLongPause || whole_round_count_ >= kRoundCountMax
+      (packets_full_ ? now - flowed_at_ >= Dates::kLongPause || whole_round_count_ >= kRoundCountMax
                      : size == 0 || (overdue && size < kBulkRoundSize));
-  if (sought_ == lease::kNoLeasePeriod || caught_up || arrived >= search_start_ + kQueuedSizeMax) {
+  if (sought_ == lease::kNoLeasePeriod || caught_up ||
+      arrived >= search_start_ + Dates::kQueuedSizeMax) {
     if (sought_ != lease::kNoLeasePeriod &&
         sought_ == lease_periods_->UnbrokenSince(inflow_.last_arrival)) {
       found_ = sought_;

@@ -7,9 +7,10 @@
 
 namespace weir::resp {
 
-// Gives each write in a connection's input its lease::Birth. For that it must find the place from
-// which all was sent in the current lease period. What comes before that is old: it keeps the
-// connection's last lease period, and so was due when that ran out.
+// Gives each write in a connection's input its lease::Birth, whose time is the stream's date for
+// its last byte. For the lease period it must find the place from which all was sent in the current
+// one. What comes before that is old: it keeps the connection's last lease period, and so was due
+// when that ran out.
 //
 // Older bytes need not be in the socket when the lease period begins. After a partition, the
 // client's TCP may resend them at any later time, and what it has queued behind them follows within
@@ -18,21 +19,16 @@ namespace weir::resp {
 // waits for their replies pause. One that never does has caught up once it has been read for a
 // while, and its packets are no longer full, or keep ending with its commands. What had arrived
 // before the lease period began is old too, but shows nothing about the rest.
-//
-// A connection that is not read keeps its client's bytes in the client's own socket. So if it made
-// no progress for a lease's length meanwhile, the same search finds the end of those.
 class InputFence {
  public:
   enum class Verdict : uint8_t { kBegin, kRefuse, kWait };
 
   // Without `lease_periods`, all input is current. `on_moved` runs when a verdict may have changed.
-  InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
-             const lease::Progress& progress, io::Stream& stream, Task on_moved);
+  InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
+             Task on_moved);
 
-  // No write that starts before the offset `judged` will be asked about. Returns the birth of
-  // these bytes.
-  Instant OnReceived(std::string_view bytes, uint64_t judged);
-  void OnPause(bool paused);
+  // No write that starts before the offset `judged` will be asked about.
+  void OnReceived(std::string_view bytes, uint64_t judged);
   void OnClosed() { timer_.Cancel(); }
 
   // Whether the command at that offset in the input must wait. Without a lease, reads need not.
@@ -62,14 +58,11 @@ class InputFence {
   io::Loop& loop_;
   const lease::LeasePeriods* const lease_periods_;
   const lease::LeasePeriods::Caller caller_{lease_periods_};
-  const lease::Progress& progress_;
   io::Stream& stream_;
   Task on_moved_;
   lease::LeasePeriod lease_period_;  // Of the latest input.
   lease::LeasePeriod found_;         // Of that from `old_end_` on, unless a search says otherwise.
   std::vector<Mark> marks_;
-  std::optional<Instant> paused_at_;
-  Instant old_at_ = Instant::max();  // The latest birth of old input.
   // Offsets in the input.
   uint64_t received_ = 0;
   uint64_t old_end_ = 0;

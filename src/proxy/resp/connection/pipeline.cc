@@ -342,7 +342,7 @@ bool Pipeline::WasGivenUp(Number number) {
 
 bool Pipeline::LetsWritesPass(Number number) const {
   // The store orders transactions across groups only within a party.
-  if (number < party_since_) return false;
+  if (LeaderOf(number) < party_since_) return false;
   const Slot& slot = window_.at(number);
   // Once the leader has failed, the riders ahead of this one may be reading the store.
   if (slot.state == State::kRiding) {
@@ -441,7 +441,6 @@ client::Submitter& Pipeline::StoreFor(const Slot& read) const {
 client::Submitter& Pipeline::StoreForWrite(lease::Birth birth, bool is_long) const {
   if (lease::Origin* const origin = options_.origin) {
     origin->birth = birth;
-    origin->progress = birth.lease_period != lease::kNoLeasePeriod ? &progress_ : nullptr;
     origin->is_long = is_long;
   }
   ActOn(store_);
@@ -698,7 +697,6 @@ void Pipeline::Retire() {
   }
   if (gather_timer_.armed()) gather_timer_.Cancel();
   if (!HasReplyReady()) return;
-  ReplyReserve* const reserve = sink_.reserve();
   Buffer* out = nullptr;
   size_t copied_size = 0;
   do {
@@ -730,7 +728,6 @@ void Pipeline::Retire() {
         break;
     }
     copied_size += sizeof(Slot) + slot.reply_size;
-    if (reserve != nullptr) reserve->EndReply();
     if (slot.planned) CountWait(slot, loop_.now());
     if (!slot.planned && !slot.failed) --planless_count_;
     if (slot.request && slot.given_up) {
@@ -742,7 +739,6 @@ void Pipeline::Retire() {
     window_.Pop();
   } while (HasReplyReady() && copied_size < kTurnCopySizeMax);
   if (HasReplyReady()) advance_timer_.After(0ns);
-  sink_.OnReplies();
 }
 
 }  // namespace weir::resp

@@ -7,7 +7,6 @@
 #include "common/io/loop/loop.h"
 #include "proxy/resp/connection/connection_scheduler.h"
 #include "proxy/resp/connection/load_limit.h"
-#include "proxy/resp/connection/reply_reserve.h"
 #include "proxy/resp/connection/value_sizes.h"
 #include "proxy/resp/connection/window.h"
 #include "proxy/resp/server.h"
@@ -42,10 +41,6 @@ class Pipeline final : client::Completion {
     virtual Buffer& Output() = 0;
     // Moves the reply to the output.
     virtual void Splice(Buffer& reply) = 0;
-    // If there is one, it is the output.
-    virtual ReplyReserve* reserve() = 0;
-    // Some have been added to the output.
-    virtual void OnReplies() = 0;
     virtual size_t unsent() const = 0;
     // Requests were answered or retired. It must not call Submit() or destroy the pipeline.
     virtual void OnProgress() = 0;
@@ -101,8 +96,6 @@ class Pipeline final : client::Completion {
   void SetPatient(bool patient);
   // Whether an owner that lacks CPU may refuse the next requests.
   void SetSheddable(bool sheddable) { sheddable_ = sheddable; }
-
-  lease::Progress& progress() { return progress_; }
 
   // For a while, little is kept in flight, and a request that has long waited for others gets BUSY
   // when its turn comes.
@@ -238,8 +231,6 @@ class Pipeline final : client::Completion {
   // Its own requests do not count against its late writes, as they are ordered here.
   uint64_t party_ = loop_.Random();
   Number party_since_ = 0;  // Earlier commands may have been sent for another.
-  lease::Progress progress_{options_.origin != nullptr ? options_.origin->lease_periods.length()
-                                                       : 0ns};
   Window window_{party_};
   // In order. Nothing is retired before they have been reviewed, so a rider's leader is always
   // there.

@@ -132,6 +132,24 @@ TEST(Pipeline, AfterAnUnknownOutcomeAWritePassesNoneFromBefore) {
   EXPECT_THAT(rig.Ask("GET k\n"), EndsWith("+OK\r\n+OK\r\n+OK\r\n+OK\r\n" + Bulk("2")));
 }
 
+TEST(Pipeline, NorDoesItPassThemBehindALaterRider) {
+  Rig rig;
+  // Until it has seen small values, a connection sends few lookups at once.
+  std::string commands = "SET other 1\nSET k 1\nGET k\n";
+  for (int i = 0; i < 100; ++i) commands += fmt::format("GET x{}\n", i);
+  rig.Send(commands + "GET k\nSET k 2\n");
+  ASSERT_LT(rig.store.pending_count(), 100);
+  rig.store.Step(0, {Status::Code::kUnknown, "no answer"});
+  rig.store.Step(0);
+  for (int turn = 0; turn < 200; ++turn) {
+    rig.Turn();
+    ASSERT_GT(rig.store.pending_count(), 0);
+    if (rig.store.pending_count() > 1) rig.store.AnswerLast();
+  }
+  EXPECT_FALSE(rig.store.data.contains("k"));
+  EXPECT_THAT(rig.Ask("GET k\n"), EndsWith(Bulk("1") + "+OK\r\n" + Bulk("2")));
+}
+
 // Copying the large values takes several turns, and the DEL arrives between two of them.
 TEST(Pipeline, AWriteWaitsForTheGetsBehindASetThatHasFailed) {
   Rig rig;

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "common/base/fifo.h"
+#include "common/base/types.h"
+
+namespace weir::io {
+
+// Tells for each read of a TCP socket a time before which the peer had sent none of its bytes,
+// unless the network has delayed them. That is when the socket was last known to be empty.
+//
+// An empty socket proves nothing just after this side has held the peer back, by a full window or
+// by a handshake: what the peer has queued meanwhile is still to come. So the date stands until the
+// peer has caught up, or until more has come than sockets can queue.
+class InputDates {
+ public:
+  // Four times what Linux lets a socket queue by default.
+  static constexpr size_t kQueuedSizeMax = 16 * kMiB;
+  // A peer that has more to send pauses for less than this and two round trips.
+  static constexpr Duration kPause = 10ms;
+  // Or than this, after full packets: TCP sends in bursts, and resends after 200 ms.
+  static constexpr Duration kLongPause = 250ms;
+
+  // What the kernel says.
+  struct Flow {
+    size_t unread = 0;
+    size_t window = 0;  // The most that the peer may have unread here.
+    size_t packet_size_max = 0;
+    Duration round_trip{};
+  };
+  using AskKernel = absl::FunctionRef<Flow()>;
+
+  explicit InputDates(Instant opened_after) : since_(opened_after), sent_after_(opened_after) {}
+
+  // Of the bytes of the last read.
+  Instant sent_after() const { return sent_after_; }
+
+  // The peer has had to wait until now.
+  void OnHeldBack(Instant now, const Flow& flow);
+  // All that had arrived by then has been read.
+  void OnEmpty(Instant time);
+  // Between `began` and `ended`. `emptied` if it took all that there was.
+  void OnRead(size_t size, bool emptied, Instant began, Instant ended, AskKernel ask);
+
+ private:
+  // The input from that offset on was sent after that time.
+  struct Mark {
+    uint64_t start = 0;
+    Instant time;
+  };
+
+  Instant since_;  // The date of the next byte.
+  Instant sent_after_;
+  uint64_t read_size_ = 0;
+  size_t run_size_ = 0;        // Read since the socket was last empty.
+  size_t window_ = 32 * kKiB;  // Before this run, since reading makes it grow.
+  // An empty socket counts only from the later of these times on.
+  Instant held_until_ = Instant::min();
+  Instant full_until_ = Instant::min();
+  Fifo<Mark> marks_;
+};
+
+}  // namespace weir::io
