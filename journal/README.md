@@ -120,6 +120,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Refusing Redis clients under overload](redis-overload.md)
 - [What RESP costs](resp-cost.md)
 - [One rule for late Redis writes](late-writes.md)
+- [True births, and owners that remember exactly](true-births.md)
 - [When a Redis write is born](births.md)
 - [Long work is born anew](long-work-born-anew.md)
 - [Guarded users](guarded-users.md)
