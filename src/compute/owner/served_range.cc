@@ -254,8 +254,8 @@ bool ServedRange::MeetsLocks(rpc::ReplyTo to, const wire::Hold& request) {
   const wire::Drain& drain = request.drain.value;
   if (request.freeze) lock_waits_.EndDrain(drain.id);
   if (locks().empty() && !request.drains()) return false;
-  LockWaits::Keys keys = LockWaits::KeysOf(request);
-  const bool are_locked = lock_waits_.AreLocked(keys);
+  Demand keys = LockWaits::KeysOf(request);
+  const bool are_locked = !locks().Admits(keys);
   if (request.drains()) {
     const wire::Hold::Reply reply{.route = route(), .met_locks = {are_locked}};
     lock_waits_.Await(std::move(keys), drain, [&server = lane_.server, to, reply](Code code) {

@@ -75,7 +75,7 @@ void LaneHolds::ReplyOnceUnlocked(rpc::ReplyTo to, const wire::HoldLane& request
     if (!is_locked && !request.drains()) continue;
     answer->reply.met_locks.value |= is_locked;
     ++answer->awaited_count;
-    range->lock_waits().Await({request.interval}, request.drain.value, count_down);
+    range->lock_waits().Await({.interval = request.interval}, request.drain.value, count_down);
   }
   count_down(rpc::Code::kOk);
 }

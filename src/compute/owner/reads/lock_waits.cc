@@ -14,35 +14,33 @@ constexpr Rank kDrainRank = 1;
 
 }  // namespace
 
-LockWaits::Keys LockWaits::KeysOf(const wire::Hold& hold) {
-  Keys keys;
+Demand LockWaits::KeysOf(const wire::Hold& hold) {
+  Demand demand;
   Reader reader(hold.listed.value);
   for (std::string_view key; !reader.done();) {
-    if (keys.size() == wire::Hold::kListedCountMax || !reader(key) || key.size() > kKeySizeMax)
-      return {Bounds()};
-    keys.push_back({std::string(key), std::string(key) + '\0'});
+    if (demand.keys.size() == wire::Hold::kListedCountMax || !reader(key) ||
+        key.size() > kKeySizeMax) {
+      return {.interval = Bounds()};
+    }
+    demand.keys.push_back({.key = key});
   }
-  if (!keys.empty()) return keys;
+  if (!demand.keys.empty()) return demand;
   const auto& [start, end] = hold.keys.value;
-  return {{start.substr(0, wire::kBoundSizeMax), end.substr(0, wire::kBoundSizeMax)}};
+  return {.interval =
+              Bounds{start.substr(0, wire::kBoundSizeMax), end.substr(0, wire::kBoundSizeMax)}};
 }
 
-bool LockWaits::AreLocked(std::span<const Bounds> keys) const {
-  return std::ranges::any_of(keys, [this](const Bounds& some) { return locks_.Hides(some); });
-}
-
-void LockWaits::Await(Keys keys, const wire::Drain& drain, Done done) {
+void LockWaits::Await(Demand keys, const wire::Drain& drain, Done done) {
   const auto wait = waits_.emplace(waits_.end());
-  wait->keys = std::move(keys);
   wait->drain = drain.id;
-  wait->rank = drain.id != 0 ? kDrainRank : loop_.WallTime();
   wait->began = loop_.now();
   wait->done = std::move(done);
   if (drain.id != 0) {
     wait->lapse.emplace(loop_, [this, wait] { End(wait, Code::kRetry); });
     wait->lapse->After(std::min<Duration>(drain.length_ms * 1ms, wire::Hold::kLengthMax));
   }
-  TakeTickets(wait);
+  keys.rank = drain.id != 0 ? kDrainRank : loop_.WallTime();
+  wait->ticket = locks_.Await(keys, [this, wait](bool is_free) { OnWoken(wait, is_free); });
 }
 
 void LockWaits::EndDrain(uint64_t id) {
@@ -52,22 +50,9 @@ void LockWaits::EndDrain(uint64_t id) {
   }
 }
 
-void LockWaits::TakeTickets(Place wait) {
-  std::vector<Locks::Ticket> tickets;
-  for (const Bounds& some : wait->keys) {
-    tickets.push_back(
-        locks_.AwaitKeys(some, wait->rank, [this, wait](bool is_free) { OnWoken(wait, is_free); }));
-  }
-  wait->awaited_count = tickets.size();
-  wait->tickets = std::move(tickets);
-}
-
 void LockWaits::OnWoken(Place wait, bool is_free) {
   if (!is_free)
     return End(wait, loop_.now() - wait->began >= Locks::kPatience ? Code::kBusy : Code::kRetry);
-  if (--wait->awaited_count > 0) return;
-  // An older transaction may have taken the keys that were free first.
-  if (AreLocked(wait->keys)) return TakeTickets(wait);
   wait->drain != 0 ? std::exchange(wait->done, nullptr)(Code::kOk) : End(wait, Code::kOk);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <list>
-#include <vector>
 
 #include "compute/owner/transactions/locks.h"
 #include "protocol/wire/owner_calls.h"
@@ -12,33 +11,28 @@ namespace weir::owner {
 // the drains that then keep them so. See wire::Drain.
 class LockWaits {
  public:
-  using Keys = std::vector<Bounds>;
   // With kOk, no key is locked during the call. Otherwise the code is that of the hold's answer.
   using Done = absl::AnyInvocable<void(rpc::Code)>;
 
   LockWaits(io::Loop& loop, Locks& locks) : loop_(loop), locks_(locks) {}
 
-  static Keys KeysOf(const wire::Hold& hold);
-  bool AreLocked(std::span<const Bounds> keys) const;
+  // It points into the hold.
+  static Demand KeysOf(const wire::Hold& hold);
 
   // `done` never runs inside this. The drain may be none.
-  void Await(Keys keys, const wire::Drain& drain, Done done);
+  void Await(Demand keys, const wire::Drain& drain, Done done);
   void EndDrain(uint64_t id);
 
  private:
   struct Wait {
-    Keys keys;
     uint64_t drain = 0;
-    Rank rank = 0;
     Instant began;
     Done done;  // Null once it has run.
-    std::vector<Locks::Ticket> tickets;
-    size_t awaited_count = 0;
+    Locks::Ticket ticket;
     std::optional<io::Timer> lapse;
   };
   using Place = std::list<Wait>::iterator;
 
-  void TakeTickets(Place wait);
   void OnWoken(Place wait, bool is_free);
   void End(Place wait, rpc::Code code);
 

@@ -8,15 +8,19 @@ void Inquirer::Stop() {
 }
 
 void Inquirer::AskForWaiters() {
+  if (loop_.now() < rests_until_) return waiters_timer_.After(rests_until_ - loop_.now());
   const std::optional<Duration> longest = locks_.LongestWait();
   if (!longest) return;
   if (*longest < kWaitMax) return waiters_timer_.After(kWaitMax - *longest);
-  waiters_timer_.After(kWaitMax);
+  Duration rest{};
   for (const log::IntentId id : state_.intents.ids()) {
     if (asked_.contains(id)) continue;
     const log::Intent intent = state_.intents.At(id);
     if (const std::optional<Rank> rank = locks_.OldestBehind(intent)) Ask(intent, *rank);
+    rest += kRestPerLock * std::ssize(intent.locks);
   }
+  rests_until_ = loop_.now() + rest;
+  waiters_timer_.After(std::max(kWaitMax, rest));
 }
 
 void Inquirer::AskAboutOld() {

@@ -28,6 +28,8 @@ class Inquirer final : Messenger::Listener {
 
  private:
   static constexpr Duration kWaitMax = 4ms;
+  // After a look at all locks, so that those take a small part of the lane's time.
+  static constexpr Duration kRestPerLock = 1us;
   static constexpr Duration kAgePeriod = 1s;
 
   void AskForWaiters();
@@ -42,6 +44,7 @@ class Inquirer final : Messenger::Listener {
   absl::flat_hash_set<log::IntentId> asked_;  // And not yet answered.
   std::vector<log::IntentId> old_;            // Those that were open a period ago.
   std::vector<log::IntentId> stuck_;
+  Instant rests_until_;
   io::Timer waiters_timer_{loop_, [this] { AskForWaiters(); }};
   io::Timer age_timer_{loop_, [this] { AskAboutOld(); }};
 };

@@ -14,8 +14,9 @@ constexpr Duration kExpiryPeriod = 100ms;
 
 bool Conflict(Mode a, Mode b) { return a != b || a == Mode::kWrite; }
 
-Mode ModeOfInterval(const Demand& demand) {
-  return demand.kind == Demand::Kind::kRead ? Mode::kRead : Mode::kWrite;
+bool HasAnyIn(const absl::btree_set<std::string_view>& keys, const Bounds& interval) {
+  const auto first = keys.lower_bound(std::string_view(interval.start));
+  return first != keys.end() && interval.Contains(*first);
 }
 
 }  // namespace
@@ -33,7 +34,9 @@ struct Locks::Waiter {
   Place place;
   Rank barrier = 0;
   Instant since;
-  Wake wake;  // Null once it has run.
+  size_t blocked_at = 0;  // Among its keys.
+  bool is_free = false;   // At the last review.
+  Wake wake;              // Null once it has run.
   Ticket self;
 };
 
@@ -67,14 +70,10 @@ bool Locks::HidesKnown(std::string_view key) const {
   return found != nullptr && found->is_hidden();
 }
 
-bool Locks::Hides(const Bounds& keys) const {
-  return std::any_of(keys_.begin(), keys_.end(), [&](const Named& key) {
-    return keys.Contains(key.first) && key.second.is_hidden();
-  });
-}
+bool Locks::Hides(const Bounds& keys) const { return HasAnyIn(hidden_keys_, keys); }
 
 bool Locks::Admits(Demand& demand) const {
-  if (!IsFreeFor(demand)) return false;
+  if (size_t index = 0; !IsFreeFor(demand, index)) return false;
   bool fits = true;
   for (Demand::Key& key : demand.keys) {
     const Key* found = key.mode == Mode::kAdd ? Find(key.key) : nullptr;
@@ -86,29 +85,31 @@ bool Locks::Admits(Demand& demand) const {
   return fits;
 }
 
-bool Locks::IsFreeFor(const Demand& demand) const {
+bool Locks::IsFreeFor(const Demand& demand, size_t& index) const {
+  if (const std::optional<Bounds>& keys = demand.interval)
+    return !Hides(*keys) && (demand.kind == Demand::Kind::kRead || !HasAnyIn(read_keys_, *keys));
   const auto stands_in_way = [&](const Key& key, Mode mode) {
     if (demand.kind == Demand::Kind::kRead) return key.is_hidden();
     const auto own = key.adders.lower_bound({demand.client, 0});
     return key.IsHeldAgainst(mode) ||
            (own != key.adders.end() && *own < std::pair(demand.client, demand.floor));
   };
-  if (const std::optional<Bounds>& keys = demand.interval) {
-    return std::none_of(keys_.begin(), keys_.end(), [&](const Named& key) {
-      return keys->Contains(key.first) && stands_in_way(key.second, ModeOfInterval(demand));
-    });
-  }
-  return std::ranges::none_of(demand.keys, [&](const log::Lock& lock) {
+  for (size_t left = demand.keys.size(); left > 0; --left) {
+    const log::Lock& lock = demand.keys[index];
     const Key* found = Find(lock.key);
-    return (found != nullptr && stands_in_way(*found, lock.mode)) ||
-           (demand.kind == Demand::Kind::kPrepare &&
-            OldestAgainst(lock, &Key::barriers) < std::max(demand.rank, demand.waits_for));
-  });
+    if ((found != nullptr && stands_in_way(*found, lock.mode)) ||
+        (demand.kind == Demand::Kind::kPrepare &&
+         OldestAgainst(lock, &Key::barriers) < std::max(demand.rank, demand.waits_for))) {
+      return false;
+    }
+    if (++index == demand.keys.size()) index = 0;
+  }
+  return true;
 }
 
 Rank Locks::OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const {
   if (waiters_.empty()) return kNoRank;
-  Rank oldest = kNoRank;
+  Rank oldest = (lock.mode == Mode::kRead ? written_intervals_ : intervals_).OldestAt(lock.key);
   if (const Key* found = Find(lock.key)) {
     const Ranks& waiters = found->*ranks;
     for (const Mode mode : {Mode::kRead, Mode::kAdd, Mode::kWrite}) {
@@ -116,11 +117,6 @@ Rank Locks::OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const {
       if (first != waiters.end() && first->first == mode && Conflict(mode, lock.mode))
         oldest = std::min(oldest, first->second);
     }
-  }
-  for (const auto& [place, waiter] : interval_waiters_) {
-    const Demand& demand = waiter->demand;
-    if (Conflict(ModeOfInterval(demand), lock.mode) && demand.interval->Contains(lock.key))
-      return std::min(oldest, demand.rank);
   }
   return oldest;
 }
@@ -165,8 +161,11 @@ Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
     key.barriers.emplace(wanted.mode, waiter->barrier);
   }
   waiters_.emplace(waiter->place, waiter.get());
-  if (demand.interval) interval_waiters_.emplace(waiter->place, waiter.get());
-  if (IsFreeFor(waiter->demand)) ReviewSoon();
+  if (const std::optional<Bounds>& keys = waiter->demand.interval) {
+    intervals_.Add(*keys, demand.rank);
+    if (demand.kind != Demand::Kind::kRead) written_intervals_.Add(*keys, demand.rank);
+  }
+  if (IsFreeFor(waiter->demand, waiter->blocked_at)) ReviewSoon();
   expiry_timer_.Within(kExpiryPeriod);
   on_wait_();
   return waiter;
@@ -184,15 +183,20 @@ void Locks::Remove(Waiter& waiter) {
     RemoveIfUnused(key);
   }
   waiters_.erase(waiter.place);
-  interval_waiters_.erase(waiter.place);
+  if (const std::optional<Bounds>& keys = waiter.demand.interval) {
+    intervals_.Remove(*keys, waiter.demand.rank);
+    if (waiter.demand.kind != Demand::Kind::kRead)
+      written_intervals_.Remove(*keys, waiter.demand.rank);
+  }
   ReviewSoon();
 }
 
 bool Locks::Take(const log::Lock& lock, const log::Intent& intent) {
-  Key& key = FindOrAdd(lock.key).second;
+  auto& [name, key] = FindOrAdd(lock.key);
   if (key.IsHeldAgainst(lock.mode)) return false;
+  if (lock.mode != Mode::kRead && !key.is_hidden()) hidden_keys_.insert(name);
   if (lock.mode == Mode::kRead) {
-    ++key.reader_count;
+    if (key.reader_count++ == 0) read_keys_.insert(name);
   } else if (lock.mode == Mode::kWrite) {
     key.is_written = true;
   } else {
@@ -224,6 +228,7 @@ void Locks::OnClosed(const log::Intent& intent, Position mark) {
     WEIR_CHECK(key.IsHeldAgainst(Mode::kWrite));
     if (lock.mode == Mode::kRead) {
       WEIR_CHECK(key.reader_count-- > 0);
+      if (key.reader_count == 0) read_keys_.erase(lock.key);
       RemoveIfUnused(found);
       continue;
     }
@@ -244,6 +249,7 @@ void Locks::Uncover(Position commit) {
   while (!closing_.empty() && closing_.front().first <= commit) {
     Named& key = *closing_.Pop().second;
     --key.second.closing_count;
+    if (!key.second.is_hidden()) hidden_keys_.erase(std::string_view(key.first));
     RemoveIfUnused(key);
     ReviewSoon();
   }
@@ -272,12 +278,16 @@ void Locks::WakeIf(bool is_free, Test test) {
 }
 
 // No wait ends in the turn in which it began, so no order of wakes can keep a turn from ending.
+// All are judged before any is woken, or the intervals would be sorted anew after each wake.
 void Locks::Review() {
-  WakeIf(/*is_free=*/true, [this](const Waiter& waiter) {
-    if (!IsFreeFor(waiter.demand)) return false;
-    if (waiter.since == loop_.now()) review_timer_.Within(1us);
-    return waiter.since != loop_.now();
-  });
+  for (const auto& [place, waiter] : waiters_) {
+    waiter->is_free = waiter->wake != nullptr && IsFreeFor(waiter->demand, waiter->blocked_at);
+    if (waiter->is_free && waiter->since == loop_.now()) {
+      waiter->is_free = false;
+      review_timer_.Within(1us);
+    }
+  }
+  WakeIf(/*is_free=*/true, [](const Waiter& waiter) { return waiter.is_free; });
 }
 
 void Locks::Expire() {

@@ -13,6 +13,7 @@
 #include "common/base/fifo.h"
 #include "common/io/loop/loop.h"
 #include "compute/owner/transactions/demand.h"
+#include "compute/owner/transactions/interval_ranks.h"
 
 namespace weir::owner {
 
@@ -24,13 +25,16 @@ namespace weir::owner {
 //   2. A shared counter stays within the bounds of all its locks, whichever additions are made.
 //   3. No lock that a waiter would have to wait for is granted to a transaction that began after
 //      that wait, or is otherwise younger. So none starves.
+//
+// No step walks all locks, so none grows with the number of locks times that of the waiters.
 class Locks {
   struct Waiter;
 
  public:
   // Keeps a request's place for as long as it lives, also after its wait. It may outlive the locks.
   using Ticket = std::shared_ptr<Waiter>;
-  // Runs once, and never inside Await(). It gets false after kPatience, or if the range is lost.
+  // Runs once, never inside Await(), and opens no intent. It gets false after kPatience, or if the
+  // range is lost.
   using Wake = absl::AnyInvocable<void(bool is_free)>;
   static constexpr Duration kPatience = 2s;
 
@@ -53,12 +57,8 @@ class Locks {
   // If only the bounds of a counter forbid it, the demand is changed to wait for the exact value.
   // It then lets those pass that have begun already: one wait for that value may serve many.
   bool Admits(Demand& demand) const;
-  // Wakes the request once it is worth asking again.
+  // Wakes the request once it is worth asking again. A reader's keys are not hidden then.
   [[nodiscard]] Ticket Await(const Demand& demand, Wake wake);
-  // For a reader, whose keys are not hidden when it is woken.
-  [[nodiscard]] Ticket AwaitKeys(Bounds keys, Rank rank, Wake wake) {
-    return Await({.rank = rank, .interval = std::move(keys)}, std::move(wake));
-  }
   // Keeps the ticket until its request has been woken.
   static void Detach(Ticket ticket);
 
@@ -99,7 +99,6 @@ class Locks {
     Ranks waiters;
     Ranks barriers;  // Of the same. Younger Prepares wait behind them.
   };
-  // An interval is searched for through all of them. They are few, and lookups are far more.
   using Keys = absl::node_hash_map<std::string, Key>;
   using Named = Keys::value_type;
   using Place = std::pair<Rank, uint64_t>;
@@ -110,7 +109,8 @@ class Locks {
   const Key* Find(std::string_view key) const;
   Named& FindOrAdd(std::string_view key);
   void RemoveIfUnused(const Named& key);
-  bool IsFreeFor(const Demand& demand) const;
+  // It looks first at the demand's key with that index, and leaves it at one that is in the way.
+  bool IsFreeFor(const Demand& demand, size_t& index) const;
   Rank OldestAgainst(const log::Lock& lock, Ranks Key::* ranks) const;
   void Uncover(Position commit);
   void Remove(Waiter& waiter);
@@ -123,10 +123,15 @@ class Locks {
   io::Loop& loop_;
   Task on_wait_;
   Keys keys_;
+  // Some of those, for intervals to be searched in.
+  absl::btree_set<std::string_view> hidden_keys_;
+  absl::btree_set<std::string_view> read_keys_;
   Fifo<std::pair<Position, Named*>> closing_;
   std::map<Place, Waiter*> waiters_;
-  std::map<Place, Waiter*> interval_waiters_;  // Some of those.
-  uint64_t waiter_count_ = 0;                  // Ever.
+  // Of some of those.
+  IntervalRanks intervals_;
+  IntervalRanks written_intervals_;
+  uint64_t waiter_count_ = 0;  // Ever.
   io::Deferred review_{loop_, [this] { Review(); }};
   io::Timer review_timer_{loop_, [this] { ReviewSoon(); }};
   io::Timer expiry_timer_{loop_, [this] { Expire(); }};
