@@ -38,11 +38,13 @@ void Coordinator::Stop() {
   undelivered_ = {};
 }
 
-void Coordinator::Begin(Transaction& transaction, uint64_t tag, Intake::Ticket ticket) {
+void Coordinator::Begin(Transaction& transaction, uint64_t tag, Instant due,
+                        Intake::Ticket ticket) {
   WEIR_CHECK(std::exchange(transaction.coordinator_, this) == nullptr);
   transaction.origin_.own_key = transaction.steps().front().key;
   transaction.origin_.rank = messenger_.NewRank();
   transaction.tag_ = tag;
+  transaction.due_ = due;
   transaction.ticket_ = std::move(ticket);
   transaction.patience_ = kFirstPatience;
   transaction.parts_.resize(transaction.part_count());
@@ -98,6 +100,7 @@ void Coordinator::Prepare(Transaction& transaction, uint32_t part) {
   wire::IntentCall call = transaction.origin_;
   call.intent = messenger_.NewId();
   call.operations = operations_.view();
+  call.due_in_us = std::max<Duration>(transaction.due_ - lane_.loop.now(), 0ns) / 1us;
   transaction.parts_[part].intent = call.intent;
   transaction.parts_[part].stage = Stage::kPreparing;
   ++transaction.unanswered_count_;

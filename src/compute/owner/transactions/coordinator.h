@@ -59,6 +59,7 @@ class Coordinator final : Messenger::Listener {
     absl::InlinedVector<Part, 2> parts_;
     uint32_t unanswered_count_ = 0;
     size_t votes_size_ = 0;
+    Instant due_;
     Instant asked_at_;
     Instant voted_at_;
     Duration patience_{};
@@ -81,7 +82,7 @@ class Coordinator final : Messenger::Listener {
 
   Coordinator(Lane& lane, Messenger& messenger, Replicator& log, Wake wake);
 
-  void Begin(Transaction& transaction, uint64_t tag, Intake::Ticket ticket);
+  void Begin(Transaction& transaction, uint64_t tag, Instant due, Intake::Ticket ticket);
   // If not, it has failed or may be decided.
   bool Waits(const Transaction& transaction) const;
   // Has the parts vote again whose keys have a deadline up to `now`, the home's time. False if one

@@ -151,7 +151,7 @@ void Locks::RemoveIfUnused(const Named& key) {
 Locks::Ticket Locks::Await(const Demand& demand, Wake wake) {
   auto waiter = std::make_shared<Waiter>(*this, demand);
   waiter->barrier = std::max({demand.rank, demand.yields_to, demand.waits_for});
-  waiter->place = {demand.rank, ++waiter_count_};
+  waiter->place = {demand.rank, ++last_serial_};
   waiter->since = loop_.now();
   waiter->wake = std::move(wake);
   for (Demand::Key& wanted : waiter->demand.keys) {

@@ -49,6 +49,7 @@ class Locks {
 
   // If so, it has nothing to say to any request but a Prepare.
   bool empty() const { return keys_.empty(); }
+  size_t waiter_count() const { return waiters_.size(); }
   bool Knows(std::string_view key) const { return Find(key) != nullptr; }
   // Whether a transaction may have taken effect that the keys do not show at the commit point.
   bool Hides(std::string_view key) const { return !empty() && HidesKnown(key); }
@@ -131,7 +132,7 @@ class Locks {
   // Of some of those.
   IntervalRanks intervals_;
   IntervalRanks written_intervals_;
-  uint64_t waiter_count_ = 0;  // Ever.
+  uint64_t last_serial_ = 0;
   io::Deferred review_{loop_, [this] { Review(); }};
   io::Timer review_timer_{loop_, [this] { ReviewSoon(); }};
   io::Timer expiry_timer_{loop_, [this] { Expire(); }};

@@ -14,6 +14,10 @@ using Role = Attempt::Role;
 
 // A home whose clock is behind would otherwise pass all who wait, for as long as it is.
 constexpr Duration kSeniorityMax = 500ms;
+// For the queues that a Prepare and its vote pass on their ways.
+constexpr int kMarginsPerLease = 8;
+constexpr size_t kCrowdSize = 16;
+constexpr Duration kNeverDue = 1h;
 
 Counter lock_waits("weir_owner_lock_waits_total",
                    "Requests that waited for a lock of a transaction across groups");
@@ -92,18 +96,38 @@ void Writes::BeginAcross(Attempt& write) {
   if ((!siding_.KnowsPredecessorOf(write) && RefuseIfOutOfPlace(write)) || !HasRoomToWait(write))
     return;
   const Attempt& waiting = siding_.Add(Keep(write));
-  coordinator_.Begin(*waiting.across, waiting.tag, shared_.intake.Begin());
+  const Instant due = waiting.place != nullptr ? waiting.place->due : lane_.loop.now() + kNeverDue;
+  coordinator_.Begin(*waiting.across, waiting.tag, due, shared_.intake.Begin());
 }
 
 bool Writes::AwaitsVotes(const Attempt& write) const {
   return write.across && coordinator_.Waits(*write.across);
 }
 
+// A lock that went to such a Prepare would be held for as long as by one that succeeds, and those
+// behind it would all fall due in their turn. In a crowd, the one that gets the lock has only just
+// the time left that is asked of it. So that must then include a generous margin.
+bool Writes::WouldVoteTooLate(const Attempt& write) const {
+  if (write.role != Role::kPrepare) return false;
+  const wire::IntentCall call = write.call();
+  const Duration due_in =
+      static_cast<int64_t>(std::min<uint64_t>(call.due_in_us, kNeverDue / 1us)) * 1us;
+  Duration margin{};
+  if (locks_.waiter_count() >= kCrowdSize) {
+    margin = lane_.lease_holder.lease_periods().length() / kMarginsPerLease +
+             admission_.quickest_commit();
+  }
+  const Instant last_chance = lane_.replies.ArrivalOf(write.to) + due_in - margin;
+  return lane_.loop.now() >= last_chance &&
+         uses_.LastUseNotBy(KeyUses::Keys::Of(write.steps, write.first_key()), call.sender) >=
+             last_chance;
+}
+
 // The batch's values point into the write, so that stays behind, and a copy goes.
 Writes::Kept Writes::TakeAside(Group& batch) {
   KeptAttempt& write = batch.undecided();
   if (HasWaitedTooLong(write)) {
-    TurnAway(write, Code::kBusy, Refusal::kLocked);
+    TurnAway(write, Code::kBusy, WhyWaitEnds(write));
     return {nullptr, {}};
   }
   BeginWait(write);
@@ -151,6 +175,10 @@ std::optional<Writes::Stage> Writes::HeedTransactions(Group& batch) {
   }
   if (AwaitsVotes(write)) {
     if (Kept waiting = TakeAside(batch)) siding_.Add(std::move(waiting));
+    return Stage::kDeciding;
+  }
+  if (write.tag != 0 && WouldVoteTooLate(write)) {
+    TurnAway(write, Code::kBusy, Refusal::kOvertaken);
     return Stage::kDeciding;
   }
   if (write.tag != 0) siding_.GiveUpPlace(write.tag);

@@ -50,6 +50,9 @@ class Siding {
   void Wake(uint64_t tag);
   // For a write that is about to ask for its keys again, and must not wait behind itself.
   void GiveUpPlace(uint64_t tag) { entries_.at(tag).ticket = nullptr; }
+  // For when one has waited too long. Others would else be found only one by one, as their lock
+  // comes free and stands idle.
+  void ExpireSoon() { expiry_timer_.Within(1ms + 1us * static_cast<int64_t>(entries_.size())); }
   void OnEnded(uint64_t tag);
   // Forgets all. Returns those that wait, oldest first.
   std::vector<Kept> Clear();

@@ -511,7 +511,10 @@ void Writes::BeginBatch(Group& batch) {
 void Writes::RefuseBatch(Group& batch, size_t size) {
   batch.batch_size = static_cast<uint32_t>(size);
   batch.failure = Code::kBusy;
-  if (batch.queue.front()->tag != 0) batch.why = Refusal::kLocked;
+  if (batch.queue.front()->tag != 0) {
+    batch.why = WhyWaitEnds(*batch.queue.front());
+    siding_.ExpireSoon();
+  }
   Resume(batch, Stage::kAwaitsCommit);
 }
 

@@ -177,7 +177,9 @@ class Writes final : Siding::Host {
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);
   Stage LogAndReuse(Group& batch, Effect&& effect, TimeSpan now);
   void EndBatch(Group& batch);
-  bool HasWaitedTooLong(const Attempt& write) const override { return PatienceLeft(write) <= 0ns; }
+  bool HasWaitedTooLong(const Attempt& write) const override {
+    return PatienceLeft(write) <= 0ns || (write.tag != 0 && WouldVoteTooLate(write));
+  }
   Duration PatienceLeft(const Attempt& write) const;
   void CountUnforeseen(size_t size);
 
@@ -189,6 +191,10 @@ class Writes final : Siding::Host {
   void OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict verdict);
   void BeginAcross(Attempt& write);
   bool AwaitsVotes(const Attempt& write) const override;
+  bool WouldVoteTooLate(const Attempt& write) const;
+  Refusal WhyWaitEnds(const Attempt& write) const {
+    return WouldVoteTooLate(write) ? Refusal::kOvertaken : Refusal::kLocked;
+  }
   // Of the first undecided write. Null if it has been refused instead.
   Kept TakeAside(Group& batch);
   Demand DemandOf(Attempt& write, const Values& values) const;

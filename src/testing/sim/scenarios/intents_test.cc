@@ -580,6 +580,37 @@ TEST_F(Intents, ALateOneIsRefusedOnlyIfAnotherHasUsedAPartsKey) {
   EXPECT_EQ(scene_.Get("a"), "1");
 }
 
+// Far more come than the lock can serve before they are due.
+TEST_F(Intents, ALockGoesOnlyToThoseThatCanStillBeDecided) {
+  std::deque<std::string> keys;
+  std::deque<Buffer> steps;
+  std::deque<std::optional<rpc::Code>> codes;
+  const auto offer = [&](Duration length) {
+    codes.clear();
+    uint64_t now = scene_.Call(wire::Extend{}).value().clock;
+    for (Duration left = length; left > 0ns; left -= 1ms, now += 1ms / 1ns, scene_.Pass(1ms)) {
+      for (int count = 0; count < 5; ++count) {
+        const uint64_t sender = 2 * keys.size() + 100;
+        const std::string& own = keys.emplace_back(fmt::format("a{}", sender));
+        wire::EncodeOperation(steps.emplace_back(), Increment(own));
+        wire::EncodeOperation(steps.back(), Increment("x"));
+        scene_.BeginCall(wire::Write{.client = sender,
+                                     .number = uint64_t{1} << 62,
+                                     .operations = steps.back().view(),
+                                     .party = sender,
+                                     .lease_period = 1,
+                                     .deadline = now + 60ms / 1ns},
+                         codes.emplace_back());
+      }
+    }
+    scene_.Pass(3s);
+    return std::ranges::count(codes, rpc::Code::kOk);
+  };
+  const ptrdiff_t in_first_200ms = offer(200ms);
+  EXPECT_GT(offer(1s), 3 * in_first_200ms);
+  EXPECT_GT(std::ranges::count(codes, rpc::Code::kBusy), 0);
+}
+
 TEST_F(Intents, ASlowLookupShowsNoAdditionWithoutAnEarlierOne) {
   constexpr size_t kCallsThread = 1;
   for (const size_t index : {0, 1, 2})
