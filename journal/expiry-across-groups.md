@@ -24,3 +24,12 @@ The home reads its clocks after the last vote has come. So with right clocks, ev
 - A Prepare that reads a key with a deadline waits for the replicas' clocks. It asks for them together with its lookups.
 - A transaction that a deadline passes between a vote and the decision takes two more commits. That counts as an abort.
 - If the part's clocks are behind the home's, that repeats until they have caught up. Beyond 100 ms the transaction is refused as `clocks`. Before, the home's clocks ended the key early.
+
+## How it is checked
+
+The model of transactions had no deadlines, and the simulator let each value expire by itself. So both missed the bugs.
+
+- `model/expiry.pml` has three keys of one deadline, a transaction, a reader with its stop, and a writer. It fails with the old erasure, with the old wait in the group's queue, and without either half of the new rule. It is a model of its own, since it needs no faults.
+- The simulator's clients now give two keys one deadline, and read them until it has passed: by transactions of other homes, and by scans and `MGET`s of many ranges. No read may show just one. With the old erasure put back, 4 of the first 2,500 seeds failed.
+
+I first meant to have the search for a linearization expire such keys together. That would reject legal histories: a deadline can pass between the home's look at its clocks and its commit, so a key may outlive its twin by that long in a transaction that reads only the one.

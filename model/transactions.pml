@@ -35,8 +35,8 @@
  *   NO_SPLIT_DECISIONS or the decisions
  *   NO_WOUND          an older waiter does not end a younger one's intent
  *
- * Left out: joins, recovery, expiry, the feed, queues of waiters, and whether a cut ever finds a
- * moment without intents.
+ * Deadlines and readers' stops of the time are in expiry.pml. Left out: joins, recovery, the feed,
+ * queues of waiters, and whether a cut ever finds a moment without intents.
  */
 
 #ifndef N

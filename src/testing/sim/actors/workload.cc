@@ -190,6 +190,8 @@ void Client::Issue(const std::vector<KeyId>& group) {
 
 // Puts a value that expires, or moves the deadline of the last one that was seen.
 void Client::Expire(const std::vector<KeyId>& group) {
+  if (group.size() > 1 && settings_.linked_group_count > 1 && chance().OneIn(4))
+    return PutTwins(group);
   Step step = Put(chance().Pick(group));
   if (const ValueId seen = recorder_.LastSeen(step.key); seen != kNoValue && chance().OneIn(3)) {
     step = {.kind = Operation::Kind::kIf,
@@ -202,6 +204,36 @@ void Client::Expire(const std::vector<KeyId>& group) {
   step.ttl = ceil<std::chrono::milliseconds>(
       chance().Spread(100us, std::max<Duration>(1ms, settings_.storm_length / 8)));
   recorder_.Run(NewCall(), {step}, /*plain=*/false);
+}
+
+// Two keys get one deadline, and are then read until it has passed.
+void Client::PutTwins(const std::vector<KeyId>& group) {
+  std::vector<Step> steps = {Put(group[0]), Put(group[1])};
+  const auto ttl = std::chrono::milliseconds(chance().Spread(1, 16));
+  for (Step& step : steps) step.ttl = ttl;
+  const auto follow = [this, &group, ttl] {
+    for (const bool locks : {true, false}) ReadTwins(group, locks, world().now() + ttl);
+  };
+  recorder_.Run(NewCall(follow, /*writes=*/true), std::move(steps), /*plain=*/false);
+}
+
+// By transactions of other homes that read the first key, or by readers of both and of other
+// ranges.
+void Client::ReadTwins(const std::vector<KeyId>& group, bool locks, Duration until) {
+  if (!MayCall() || world().now() > until) return;
+  --calls_left_;
+  const auto again = [=, this, &group] { ReadTwins(group, locks, until); };
+  const KeyId key_count = space_.keys.size();
+  if (locks) {
+    const Step read = {.key = group[0], .report = Operation::Report::kValue};
+    const Step put = Put(space_.PickLinked(group, chance()).back());
+    recorder_.Run(NewCall(again, /*writes=*/true), {read, put}, /*plain=*/false);
+  } else if (chance().OneIn(2)) {
+    const std::vector keys = {group[0], group[1], static_cast<KeyId>(chance().Below(key_count))};
+    recorder_.MultiGet(NewCall(again), keys);
+  } else {
+    recorder_.Scan(NewCall(again), {{0, key_count}, UINT64_MAX});
+  }
 }
 
 void Client::EraseRange(const std::vector<KeyId>& group) {

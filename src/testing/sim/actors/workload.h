@@ -69,6 +69,8 @@ class Client final : public Node {
   Duration lease_length() const { return lease::LeasePeriods::LengthFor(settings_.lease_timeout); }
   void ExtendChain();
   void Expire(const std::vector<KeyId>& group);
+  void PutTwins(const std::vector<KeyId>& group);
+  void ReadTwins(const std::vector<KeyId>& group, bool locks, Duration until);
   void EraseRange(const std::vector<KeyId>& group);
   void Transact(const std::vector<KeyId>& group, const std::vector<Step>& first_steps);
   void Transfer(const std::vector<KeyId>& group);

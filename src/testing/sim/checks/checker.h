@@ -23,6 +23,10 @@ absl::Status CheckGroups(const History& history);
 // unconditional puts. The history must have passed CheckGroups().
 absl::Status CheckSnapshots(const History& history);
 
+// Whether no read shows one of two values of a group that were put with one deadline, and the other
+// one's key as absent, unless some write may have parted them. It holds whatever the clocks do.
+absl::Status CheckTwins(const History& history);
+
 inline absl::Status Check(const History& history) {
   const absl::Status groups = CheckGroups(history);
   return groups.ok() ? CheckSnapshots(history) : groups;

@@ -105,6 +105,7 @@ absl::Status Recorder::Judge() const {
     }
     return history;
   };
+  WEIR_TRY(CheckTwins(loss_.keys.empty() ? history_ : before_loss_));
   if (loss_.keys.empty()) return Check(by_the_clocks(history_));
   WEIR_TRY(Check(by_the_clocks(before_loss_)));
   const absl::StatusOr<History> left = Forgive(by_the_clocks(history_), loss_);
