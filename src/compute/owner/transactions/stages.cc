@@ -225,6 +225,7 @@ Writes::Stage Writes::VoteAgain(Group& batch, UnixMs now) {
 }
 
 Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
+  if (const std::optional<Stage> next = KeepPace(batch, /*clears=*/false)) return *next;
   if (const std::optional<Stage> next = ExpireKeys(batch, demand)) return *next;
   const Attempt& write = batch.undecided();
   const wire::IntentCall call = write.call();

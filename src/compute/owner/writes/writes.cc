@@ -29,7 +29,8 @@ constexpr size_t kRetryBytesMaxForValues = 12 * kMiB;
 // Refusals of writes in doubt go on for longer, as nothing else settles those.
 constexpr size_t kRetryBytesMaxForRefusals = 28 * kMiB;
 // A short append logs its whole value, which neither its sender nor admission has reckoned with. So
-// a range logs only this much of such bytes for each commit, and the writes behind them wait.
+// a range logs only this much of such bytes for each commit, and the writes behind them wait. A
+// vote counts as such bytes, since its values are kept until its intent has committed.
 constexpr size_t kUnforeseenSizeMax = 256 * kKiB;
 // A clear costs each replica work for all that it keeps, and the owner for each batch that reads.
 // It counts as so many such bytes, which also lets ClearLimit hear of it before many more are
@@ -57,6 +58,7 @@ Counter refusals_logged("weir_owner_refusals_logged_total",
 size_t CostOf(const Attempt& write) { return 256 + write.operations.size(); }
 
 bool MayLogUnforeseen(const Attempt& write) {
+  if (write.role == Attempt::Role::kPrepare) return true;
   return write.puts() && std::ranges::any_of(write.all_steps(), [](const Operation& step) {
            return wire::Modifies(step) && !wire::AddsInteger(step);
          });
@@ -705,12 +707,7 @@ Writes::Stage Writes::Decide(Group& batch) {
     return Stage::kAwaitsWorker;
   }
   const bool clears = write.steps.front().kind == Operation::Kind::kEraseRange;
-  if (unforeseen_size_ >= kUnforeseenSizeMax && (clears || MayLogUnforeseen(write))) {
-    if (HasWaitedTooLong(write) || (clears && paced_groups_.size() >= kWaitingClearCountMax))
-      return turn_away(Refusal::kBacklog);
-    paced_groups_.Push(&batch);
-    return Stage::kAwaitsPace;
-  }
+  if (const std::optional<Stage> next = KeepPace(batch, clears)) return *next;
   if (clears && !clear_limit_.Admits(log_)) return turn_away(Refusal::kClears);
   if (clears) return LogIfRoom(batch, EvaluateClear(write.steps.front(), log_.range().bounds), now);
   if (delegated != nullptr) return LogIfRoom(batch, *delegated->effect, now);
@@ -724,6 +721,18 @@ Writes::Stage Writes::Decide(Group& batch) {
     return Stage::kDeciding;
   }
   return LogAndReuse(batch, std::move(effect), now);
+}
+
+std::optional<Writes::Stage> Writes::KeepPace(Group& batch, bool clears) {
+  const Attempt& write = batch.undecided();
+  if (unforeseen_size_ < kUnforeseenSizeMax || !(clears || MayLogUnforeseen(write)))
+    return std::nullopt;
+  if (HasWaitedTooLong(write) || (clears && paced_groups_.size() >= kWaitingClearCountMax)) {
+    TurnAway(write, Code::kBusy, Refusal::kBacklog);
+    return Stage::kDeciding;
+  }
+  paced_groups_.Push(&batch);
+  return Stage::kAwaitsPace;
 }
 
 // The next write has the room of its outcomes.

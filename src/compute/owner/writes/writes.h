@@ -172,6 +172,8 @@ class Writes final : Siding::Host {
   void Resume(Group& batch, Stage from);
   // Of the first undecided write. Returns kDeciding, unless the batch must pause.
   Stage Decide(Group& batch);
+  // Nothing if the write need not wait for the unforeseen bytes before it to commit.
+  std::optional<Stage> KeepPace(Group& batch, bool clears);
   void AwaitClocks(Group& batch, Moment since);
   Stage AwaitTime(Group& batch, UnixMs deadline, TimeSpan now);
   Stage LogIfRoom(Group& batch, const Effect& effect, TimeSpan now);

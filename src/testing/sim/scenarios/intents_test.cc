@@ -611,6 +611,21 @@ TEST_F(Intents, ALockGoesOnlyToThoseThatCanStillBeDecided) {
   EXPECT_GT(std::ranges::count(codes, rpc::Code::kBusy), 0);
 }
 
+TEST_F(Intents, APartKeepsFewLargeVotesForOneCommit) {
+  scene_.Put("b", std::string(64 * kKiB, 'v'));
+  scene_.Pass(100ms);
+  // Nothing commits from now on, but lookups are served.
+  ASSERT_TRUE(scene_.Call(wire::Hold{.key = "c", .freeze = true, .keys = {{"c", "d"}}}));
+  const Operation differs{
+      .kind = Kind::kCheck, .key = "b", .condition = Condition::kNotEquals, .expected = "other"};
+  for (int count = 0; count < 40; ++count) Begin({differs, Add("x", 1)});
+  scene_.Pass(10ms);
+  EXPECT_THAT(states_.at(scene_.first.range.id).first,
+              testing::AllOf(testing::Gt(0), testing::Le(5)));
+  scene_.Pass(1s);
+  EXPECT_EQ(CountCalls(Code::kOk), 40);
+}
+
 TEST_F(Intents, ASlowLookupShowsNoAdditionWithoutAnEarlierOne) {
   constexpr size_t kCallsThread = 1;
   for (const size_t index : {0, 1, 2})
