@@ -23,7 +23,8 @@ The home reads its clocks after the last vote has come. So with right clocks, ev
 
 - A Prepare that reads a key with a deadline waits for the replicas' clocks. It asks for them together with its lookups.
 - A transaction that a deadline passes between a vote and the decision takes two more commits. That counts as an abort.
-- If the part's clocks are behind the home's, that repeats until they have caught up. Beyond 100 ms the transaction is refused as `clocks`. Before, the home's clocks ended the key early.
+- If the part's clocks are behind the home's, that repeats until they have caught up. After 100 ms the transaction is refused as `clocks`. Before, the home's clocks ended the key early.
+  At first those 100 ms were counted by the home's time. The simulator found that it can stand still, after two clocks were set back.
 
 ## How it is checked
 

@@ -132,8 +132,13 @@ void Coordinator::Abort(log::IntentId intent, std::string_view key) {
 }
 
 bool Coordinator::ReleaseExpired(Transaction& transaction, UnixMs now) {
-  if (transaction.FirstDeadline() + kSkewMax <= std::exchange(transaction.released_at_, now))
+  // Wrong clocks may stand still, so the wait is measured by this lane's.
+  if (transaction.FirstDeadline() > transaction.passed_) {
+    transaction.passed_ = now;
+    transaction.passed_at_ = lane_.loop.now();
+  } else if (transaction.asked_at_ - transaction.passed_at_ >= kSkewMax * 1ms) {
     return false;
+  }
   for (uint32_t part = 0; part < transaction.parts_.size(); ++part) {
     if (transaction.FirstDeadlineOf(part) <= now) Release(transaction, part);
   }

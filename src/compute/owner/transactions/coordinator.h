@@ -64,7 +64,9 @@ class Coordinator final : Messenger::Listener {
     Instant voted_at_;
     Duration patience_{};
     bool was_slow_ = false;
-    UnixMs released_at_ = 0;  // The home's time when a vote was last found to have expired.
+    // The home's time when it first found the votes' present deadlines passed, and when that was.
+    UnixMs passed_ = 0;
+    Instant passed_at_;
     Instant last_use_ = Instant::min();
     rpc::Code failure_ = rpc::Code::kOk;
     std::string detail_;
