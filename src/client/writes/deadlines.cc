@@ -13,6 +13,9 @@ constexpr Duration kSlowReading = 10ms;
 constexpr Duration kPeriodAfterSlowReading = 25ms;
 // A process without a lease may never get a reading confirmed.
 constexpr Duration kConfirmationPatience = 250ms;
+// However long the lease, a write must be overdue before it can end as unknown: its client may then
+// write the key again at once.
+constexpr Duration kTimeToDueMax = 4500ms;
 // An older lane knows no uses, so it is given the lease's expiry for a write that is overdue.
 constexpr uint16_t kOverdueWireVersion = 14;
 
@@ -39,7 +42,7 @@ Deadlines::Verdict Deadlines::For(Link& link, lease::Birth birth, Deadline& dead
                                             ? standing.expiry
                                             : lease_periods_.ExpiryOf(birth.lease_period);
   if (!expiry) return Verdict::kRefuse;
-  Instant due = std::min(*expiry, birth.at + lease_periods_.length());
+  Instant due = std::min(*expiry, birth.at + std::min(lease_periods_.length(), kTimeToDueMax));
   const Instant now = loop_.now();
   Lane& lane = lanes_[&link];
   if (lane.read_at < now - kReadingAgeMax || birth.at > lane.stale_after) {

@@ -13,7 +13,7 @@ constexpr Duration kLength = 90ms;
 // Unless `is_contended` is cleared, others use all keys all the time, so owners refuse every write
 // that is overdue.
 struct LateWrites : testing::Test, TestCluster {
-  LateWrites() {
+  explicit LateWrites(Duration lease_length = kLength) : length(lease_length) {
     loop.wire_version = io::kWireVersion;
     router = MakeRouter(loop, {"a"}, Shedding::kOff, &origin);
     script = [this](const Call& call) { Judge(call); };
@@ -34,19 +34,19 @@ struct LateWrites : testing::Test, TestCluster {
     call.Fail(Code::kBusy, wire::Write::kOvertaken);
   }
   // The owner answers other calls meanwhile.
-  void HoldNextWrite(Duration length) {
-    script = [this, length, is_first = true](const Call& call) mutable {
+  void HoldNextWrite(Duration time) {
+    script = [this, time, is_first = true](const Call& call) mutable {
       if (call.type != kWrite || !std::exchange(is_first, false)) return Judge(call);
-      After(length, [this, call] { Judge(call); });
+      After(time, [this, call] { Judge(call); });
     };
   }
-  void Stall(const std::string& node, Duration length) {
+  void Stall(const std::string& node, Duration time) {
     loop.stalled.insert(node);
-    After(length, [this, node] { loop.stalled.erase(node); });
+    After(time, [this, node] { loop.stalled.erase(node); });
   }
-  void FallSilent(Duration length) {
+  void FallSilent(Duration time) {
     has_contact = false;
-    loop.RunFor(length);
+    loop.RunFor(time);
     has_contact = true;
     loop.RunFor(kLength);
   }
@@ -55,12 +55,13 @@ struct LateWrites : testing::Test, TestCluster {
     router->patient_parties().Set(7, loop.now() + 1min);
   }
 
+  const Duration length;
   bool is_contended = true;
   bool has_contact = true;
   std::vector<std::string> missed;
   Duration witness_lead{};
   Instant last_due;
-  lease::LeasePeriods lease{loop, kLength, [this](Instant asked, auto /*urgency*/) {
+  lease::LeasePeriods lease{loop, length, [this](Instant asked, auto /*urgency*/) {
                               if (!has_contact) return;
                               const uint64_t time = clock.Read() + witness_lead.count();
                               lease.OnReading("witness", {time, asked, asked});
@@ -83,6 +84,22 @@ TEST_F(LateWrites, NothingMovesTheDueTimeOfAnOrdinaryWrite) {
     EXPECT_LE(due, born + kLength);
     EXPECT_GE(due, born + kLength * 2 / 3);
   }
+}
+
+struct LateWritesUnderALongLease : LateWrites {
+  LateWritesUnderALongLease() : LateWrites(9s) {}
+};
+
+TEST_F(LateWritesUnderALongLease, OneIsOverdueByTheTimeItEndsAsUnknown) {
+  Instant first_due;
+  script = [&](const Call& call) {
+    if (call.type != kWrite) return call.Serve();
+    if (first_due == Instant()) first_due = call.due;
+  };
+  const Instant born = loop.now();
+  EXPECT_EQ(Await(Send("k", "held")), kUnknown);
+  EXPECT_GT(first_due, born + 3s);
+  EXPECT_LT(first_due, loop.now());
 }
 
 TEST_F(LateWrites, AnOvertakenOneIsNotSentAgain) {
