@@ -11,13 +11,14 @@
  *
  * The model asserts:
  *   1. The reader and the transaction each see all their keys alive, or none.
- *   2. The part is asked three times at most: again for the reader, and again for the deadline.
+ *   2. A vote shows no key alive that had expired when the transaction began. A watch needs that.
  *   3. All three end.
  *
  * Each variant removes one rule, and must fail:
- *   HOME_ERASES    the home takes the part's key for expired, and delivers an erasure
- *   NO_SECOND_VOTE the home believes a vote whose deadline has passed
+ *   HOME_ERASES    the home delivers an erasure of a key that has expired, in place of the time
+ *   BELIEVES_VOTE  the home takes a key for alive whose deadline has passed since the vote
  *   NO_PART_TIME   the part votes without logging its time
+ *   FINISH_WAITS   a Finish with a time waits for the stop
  *   WAIT_IN_QUEUE  a write waits for the stop in its group's queue, ahead of the Finish
  */
 
@@ -31,21 +32,20 @@ byte ended_count;
 
 mtype = { IDLE, VOTED, RELEASED, DECIDED, CLOSED };
 mtype stage = IDLE;
-bit vote_is_alive, delivers_erasure;
-byte prepare_count;
+bit vote_is_alive, has_expired; /* Since the vote, as the home finds. */
 
 #define MAY_LOG(range) (logged[range] || !stopped[range])
 #define KEY_IS_ALIVE (!logged[PART] && !is_erased)
 
-#if defined(HOME_ERASES) || defined(NO_PART_TIME)
+#ifdef NO_PART_TIME
 #define PART_LOGS(seen) false
 #else
 #define PART_LOGS(seen) seen
 #endif
-#if defined(HOME_ERASES) || defined(NO_SECOND_VOTE)
-#define IS_STALE(seen) false
+#ifdef FINISH_WAITS
+#define MAY_CLOSE (!has_expired || MAY_LOG(PART))
 #else
-#define IS_STALE(seen) (seen && vote_is_alive)
+#define MAY_CLOSE true
 #endif
 
 active proctype Clocks() {
@@ -55,7 +55,8 @@ end:
 
 active proctype Transaction() {
   bit seen; /* What the clocks last showed to this step. */
-  bit is_fresh;
+  bit is_fresh, began_late;
+  began_late = has_passed;
   do
   /* The part reads its clocks, logs its time, and votes. */
   :: d_step { stage == IDLE && !is_fresh -> seen = has_passed; is_fresh = 1 }
@@ -63,29 +64,31 @@ active proctype Transaction() {
        stage == IDLE && is_fresh && !is_drained && !queue_stands &&
        (!PART_LOGS(seen) || MAY_LOG(PART)) ->
        logged[PART] = logged[PART] || PART_LOGS(seen);
-       prepare_count++;
-       assert(prepare_count <= 3);
+       assert(!began_late || !KEY_IS_ALIVE);
        vote_is_alive = KEY_IS_ALIVE; is_locked = 1; stage = VOTED; is_fresh = 0
      }
   /* The home reads its clocks after the vote. */
   :: d_step { stage == VOTED && !is_fresh -> seen = has_passed; is_fresh = 1 }
+  :: d_step { stage == VOTED && is_drained -> stage = RELEASED; is_fresh = 0 }
   :: d_step {
-       stage == VOTED && (is_drained || (is_fresh && IS_STALE(seen))) ->
-       stage = RELEASED; is_fresh = 0
-     }
-  :: d_step {
-       stage == VOTED && is_fresh && !IS_STALE(seen) && (!seen || MAY_LOG(HOME)) ->
+       stage == VOTED && is_fresh && (!seen || MAY_LOG(HOME)) ->
        logged[HOME] = logged[HOME] || seen;
-#ifdef HOME_ERASES
-       delivers_erasure = seen && vote_is_alive;
+#ifndef BELIEVES_VOTE
+       has_expired = seen && vote_is_alive;
 #endif
-       assert((vote_is_alive && !delivers_erasure) == !logged[HOME]);
+       assert((vote_is_alive && !has_expired) == !logged[HOME]);
        stage = DECIDED
      }
   /* The Finish goes through the group's queue. */
   :: d_step { stage == RELEASED && !queue_stands -> is_locked = 0; stage = IDLE }
   :: d_step {
-       stage == DECIDED && !queue_stands -> is_erased = delivers_erasure; is_locked = 0; stage = CLOSED
+       stage == DECIDED && !queue_stands && MAY_CLOSE ->
+#ifdef HOME_ERASES
+       is_erased = has_expired;
+#else
+       logged[PART] = logged[PART] || has_expired;
+#endif
+       is_locked = 0; stage = CLOSED
      }
   :: stage == CLOSED -> break
   od;

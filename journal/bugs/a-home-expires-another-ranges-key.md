@@ -9,4 +9,4 @@ A `WATCH` across groups on a key that had expired unseen also failed its `EXEC`,
 
 **Fix.** [Only its own range's logged time ends a key](../expiry-across-groups.md).
 
-**Tests.** `Intents.AKeyThatAnotherHomeReadsExpiresOnlyWithItsRangesTime`, `APartVotesAgainIfItsKeyExpiresBeforeTheDecision` and `AWatchOfAKeyThatHasExpiredUnseenHolds`.
+**Tests.** `Intents.AKeyThatAnotherHomeReadsExpiresOnlyWithItsRangesTime`, `APartLogsADeadlineThatPassesBeforeTheDecisionThoughItsTimeIsStopped` and `AWatchOfAKeyThatHasExpiredUnseenHolds`.

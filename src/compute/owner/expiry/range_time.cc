@@ -80,12 +80,11 @@ bool RangeTime::Reach(UnixMs deadline, TimeSpan now) {
   const log::RangeState& state = log_.state();
   // The replicas of a sealed range must give the same rows at any time.
   if (deadline <= state.time || state.sealed != 0 || now.earliest < NextDeadline()) return true;
-  LogUpToStop(now.earliest);
+  LogTime(std::min(now.earliest, stops_.First(lane_.loop.now())));
   return state.time >= std::min(deadline, now.earliest);
 }
 
-void RangeTime::LogUpToStop(UnixMs time) {
-  time = std::min(time, stops_.First(lane_.loop.now()));
+void RangeTime::LogTime(UnixMs time) {
   if (time <= log_.state().time) return;
   records.Add();
   log_.Append(log::Kind::kTime, log::Time{time});

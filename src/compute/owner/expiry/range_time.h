@@ -45,7 +45,10 @@ class RangeTime {
   // Logs the time, up to the first stop, unless the log has reached that deadline already. False if
   // a stop keeps it short of both.
   bool Reach(UnixMs deadline, TimeSpan now);
-  // Does that once no stop is in the way, and waits for the commit.
+  // For a deadline that a transaction has been decided to have passed. Its close must not wait for
+  // a reader, who finds the time too late and begins again.
+  void BreakStopsToReach(UnixMs deadline) { LogTime(deadline); }
+  // Does as Reach() once no stop is in the way, and waits for the commit.
   void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
   // After which a stop may have ended. The waiter gets false if the range is lost.
   void Pause(Replicator::Waiter waiter);
@@ -77,7 +80,7 @@ class RangeTime {
   UnixMs NextDeadline() const { return log_.state().deadlines.FirstAfter(log_.state().time); }
   // At the commit point, if keys should have expired by `due`.
   wire::ExpiryTimes TimesGiven(UnixMs due) const;
-  void LogUpToStop(UnixMs time);
+  void LogTime(UnixMs time);
   // Hands the waiter on to the step, unless the clocks do not answer.
   void WithClocks(Replicator::Waiter waiter, Step step);
   void Approach(const wire::TimeStop& stop, Replicator::Waiter waiter);

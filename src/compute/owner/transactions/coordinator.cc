@@ -44,6 +44,7 @@ void Coordinator::Begin(Transaction& transaction, uint64_t tag, Instant due,
   transaction.origin_.own_key = transaction.steps().front().key;
   transaction.origin_.rank = messenger_.NewRank();
   transaction.tag_ = tag;
+  transaction.began_at_ = lane_.loop.now();
   transaction.due_ = due;
   transaction.ticket_ = std::move(ticket);
   transaction.patience_ = kFirstPatience;
@@ -131,26 +132,19 @@ void Coordinator::Abort(log::IntentId intent, std::string_view key) {
   messenger_.Send({.kind = Kind::kFinish, .intent = intent, .operations = NamingOnly(key)}, *this);
 }
 
-bool Coordinator::ReleaseExpired(Transaction& transaction, UnixMs now) {
-  // Wrong clocks may stand still, so the wait is measured by this lane's.
-  if (transaction.FirstDeadline() > transaction.passed_) {
-    transaction.passed_ = now;
-    transaction.passed_at_ = lane_.loop.now();
-  } else if (transaction.asked_at_ - transaction.passed_at_ >= kSkewMax * 1ms) {
-    return false;
-  }
-  for (uint32_t part = 0; part < transaction.parts_.size(); ++part) {
-    if (transaction.FirstDeadlineOf(part) <= now) Release(transaction, part);
-  }
-  return true;
+bool Coordinator::ClocksClash(const Transaction& transaction, const Effect& effect, TimeSpan clocks,
+                              TimeSpan now) const {
+  const auto age = static_cast<UnixMs>((lane_.loop.now() - transaction.began_at_) / 1ms);
+  return transaction.LeadOverParts(now) > age + kSkewMax || transaction.EndsAtOnce(effect, clocks);
 }
 
-bool Coordinator::PutDeliveries(const Transaction& transaction, Effect& effect, Buffer& out) {
+bool Coordinator::PutDeliveries(const Transaction& transaction, Effect& effect, TimeSpan now,
+                                Buffer& out) {
   out.Clear();
   Spread::SortMutations(effect);
   for (uint32_t part = 0; part < transaction.parts_.size(); ++part) {
     operations_.Clear();
-    transaction.PutFinish(part, effect, operations_);
+    transaction.PutFinish(part, effect, now, operations_);
     delivery_.Clear();
     Encode(delivery_, log::Delivery{transaction.parts_[part].intent, transaction.origin_.own_key,
                                     operations_.view()});

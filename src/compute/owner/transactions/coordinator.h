@@ -18,8 +18,7 @@ namespace weir::owner {
 // they decide. The write path does the deciding.
 //
 // Invariants:
-//   1. A transaction is decided only while it has a vote for each part, whose intent is still open,
-//      and which shows no key whose deadline the home's time has reached.
+//   1. A transaction is decided only while it has a vote for each part, whose intent is still open.
 //   2. An intent is finished with changes only by its delivery, once that has committed. The
 //      delivery stays in the log until the part says that its close has committed.
 //   3. It is finished without a delivery only once it can have none: this owner has given it up, or
@@ -59,14 +58,12 @@ class Coordinator final : Messenger::Listener {
     absl::InlinedVector<Part, 2> parts_;
     uint32_t unanswered_count_ = 0;
     size_t votes_size_ = 0;
+    Instant began_at_;
     Instant due_;
     Instant asked_at_;
     Instant voted_at_;
     Duration patience_{};
     bool was_slow_ = false;
-    // The home's time when it first found the votes' present deadlines passed, and when that was.
-    UnixMs passed_ = 0;
-    Instant passed_at_;
     Instant last_use_ = Instant::min();
     rpc::Code failure_ = rpc::Code::kOk;
     std::string detail_;
@@ -87,12 +84,13 @@ class Coordinator final : Messenger::Listener {
   void Begin(Transaction& transaction, uint64_t tag, Instant due, Intake::Ticket ticket);
   // If not, it has failed or may be decided.
   bool Waits(const Transaction& transaction) const;
-  // Has the parts vote again whose keys have a deadline up to `now`, the home's time. False if one
-  // has been asked well after that deadline already, so that its clocks must be behind the home's.
-  [[nodiscard]] bool ReleaseExpired(Transaction& transaction, UnixMs now);
+  // Whether wrong clocks would have a part's key end early, by the time of the home or of the part.
+  bool ClocksClash(const Transaction& transaction, const Effect& effect, TimeSpan clocks,
+                   TimeSpan now) const;
   // Replaces `out` by its deliveries, for a log::Entry, and leaves the effect only the home's
   // mutations. False if they are too large.
-  [[nodiscard]] bool PutDeliveries(const Transaction& transaction, Effect& effect, Buffer& out);
+  [[nodiscard]] bool PutDeliveries(const Transaction& transaction, Effect& effect, TimeSpan now,
+                                   Buffer& out);
   // Those have just been logged.
   void OnDecided(Transaction& transaction);
 

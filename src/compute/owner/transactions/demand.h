@@ -45,7 +45,7 @@ inline bool IsIdle(const Operation& step) {
 // A counter that is only added to and compared can be shared, for as long as every comparison comes
 // out the same. That is escrow. It is not for a transaction that `may_skip` steps.
 //
-// A key with a deadline is locked for writing, so nobody sees it expire while a vote has it alive.
+// A key with a deadline is locked for writing, so nobody sees it expire while the lock lasts.
 void ListKeys(std::span<const Operation> steps, const Values& values, bool may_skip,
               Demand& demand);
 

@@ -68,7 +68,7 @@ void Spread::PutPrepare(size_t part, Buffer& out) const {
 }
 
 bool Spread::TakeVote(size_t part, const wire::Vote& vote) {
-  parts_time_ = std::max(parts_time_, vote.time);
+  parts_[part].time = vote.time;
   Reader reader(vote.keys);
   for (Values::Entry& entry : ValuesOf(part, values_.entries())) {
     wire::Vote::Key told;
@@ -82,18 +82,30 @@ bool Spread::TakeVote(size_t part, const wire::Vote& vote) {
   return reader.done();
 }
 
-UnixMs Spread::FirstDeadlineIn(std::span<const Values::Entry> entries) const {
-  UnixMs first = UINT64_MAX;
-  for (const Values::Entry& entry : has_deadlines_ ? entries : entries.first(0)) {
-    if (const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline; deadline != 0)
-      first = std::min(first, deadline);
+UnixMs Spread::LastPassedDeadline(size_t part, TimeSpan now) const {
+  UnixMs last = 0;
+  if (!has_deadlines_) return last;
+  for (const Values::Entry& entry : ValuesOf(part, values_.entries())) {
+    const UnixMs deadline = entry.Get().value_or(Excerpt{}).deadline;
+    if (deadline <= now.earliest) last = std::max(last, deadline);
   }
-  return first;
+  return last;
 }
 
-bool Spread::ClocksClash(const Effect& effect, TimeSpan clocks) const {
+UnixMs Spread::LeadOverParts(TimeSpan now) const {
+  UnixMs lead = 0;
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    const UnixMs passed = LastPassedDeadline(part, now);
+    lead = std::max(lead, passed - std::min(passed, parts_[part].time));
+  }
+  return lead;
+}
+
+bool Spread::EndsAtOnce(const Effect& effect, TimeSpan clocks) const {
+  UnixMs parts_time = 0;
+  for (const Part& part : parts_) parts_time = std::max(parts_time, part.time);
   return std::ranges::any_of(effect.mutations, [&](const log::Mutation& mutation) {
-    return clocks.latest < mutation.deadline && mutation.deadline <= parts_time_ &&
+    return clocks.latest < mutation.deadline && mutation.deadline <= parts_time &&
            GroupOf(mutation.key) != GroupOf(steps_.front().key);
   });
 }
@@ -102,13 +114,20 @@ void Spread::SortMutations(Effect& effect) {
   std::ranges::sort(effect.mutations, {}, &log::Mutation::key);
 }
 
-void Spread::PutFinish(size_t part, const Effect& effect, Buffer& out) const {
+void Spread::PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const {
   const size_t size_before = out.size();
   const std::span<const Values::Entry> values = ValuesOf(part, values_.entries());
   const auto is_shared = [&](std::string_view key) {
     const auto entry = std::ranges::lower_bound(values, key, {}, &Values::Entry::key);
     return entry != values.end() && entry->foreign.is_shared && entry->key() == key;
   };
+  // The home has seen that pass, so nobody may see those keys again. That holds if it fails too.
+  if (const UnixMs passed = LastPassedDeadline(part, now); passed != 0) {
+    wire::EncodeOperation(out, {.kind = Kind::kExpire,
+                                .key = KeyOf(part),
+                                .expiry = Operation::Expiry::kAt,
+                                .expiry_ms = static_cast<int64_t>(passed)});
+  }
   // A group's keys are adjacent, and its name sorts first.
   const std::string_view group = GroupOf(KeyOf(part));
   for (auto next = std::ranges::lower_bound(effect.mutations, group, {}, &log::Mutation::key);
@@ -134,7 +153,9 @@ bool IsValid(const wire::IntentCall& call, std::span<const Operation> steps) {
   const auto fits = [&](const Operation& step) {
     if (step.key.size() > kKeySizeMax || step.value.size() > kValueSizeMax) return false;
     if (call.kind != kPrepare) {
-      return IsIdle(step) || wire::IsBlind(step) ||
+      const bool tells_time =
+          step.kind == Kind::kExpire && &step == &steps.front() && step.expiry_ms > 0;
+      return IsIdle(step) || wire::IsBlind(step) || tells_time ||
              (step.kind == Kind::kAdd && !wire::UsesWatch(step));
     }
     return !IsIdle(step) && step.kind != Kind::kEraseRange &&

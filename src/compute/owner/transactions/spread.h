@@ -16,7 +16,8 @@ namespace weir::owner {
 // have told of their keys. The home is the group of the first step, and the others are its parts.
 //
 // A part only locks and reads. The home evaluates all steps, and hands each part the result.
-// It never takes a part's key for expired: only that range's logged time ends a key.
+// Only its own range's logged time ends a key. So a part logs its time before it votes, and again
+// before it frees a key that has expired by the decision.
 class Spread {
  public:
   // Requires valid steps, and the operations that they were decoded from. It keeps a copy.
@@ -38,16 +39,14 @@ class Spread {
   // The rest requires all votes.
   const Values& values() const { return values_; }
   bool has_deadlines() const { return has_deadlines_; }
-  // Of the keys that the parts found alive, or that one did. UINT64_MAX if none has any.
-  UnixMs FirstDeadline() const { return FirstDeadlineIn(values_.entries()); }
-  UnixMs FirstDeadlineOf(size_t part) const {
-    return FirstDeadlineIn(ValuesOf(part, values_.entries()));
-  }
-  // Whether wrong clocks have moved the time of a part past a deadline that the effect sets there,
-  // and that the home has yet to reach. The key would then be gone at once.
-  bool ClocksClash(const Effect& effect, TimeSpan clocks) const;
-  // The operations of its Finish, given the effect of all steps.
-  void PutFinish(size_t part, const Effect& effect, Buffer& out) const;
+  // How far the deadlines that have passed by `now` lie beyond the times of their parts' votes.
+  UnixMs LeadOverParts(TimeSpan now) const;
+  // Whether the time of a part is past a deadline that the effect sets there, and that the home has
+  // yet to reach.
+  bool EndsAtOnce(const Effect& effect, TimeSpan clocks) const;
+  // The operations of its Finish, given the effect of all steps at that time. If keys have expired
+  // since the vote, a kExpire comes first, with the time that the part must log.
+  void PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const;
   // Must come before that.
   static void SortMutations(Effect& effect);
   // Leaves only the home's mutations.
@@ -58,9 +57,11 @@ class Spread {
   struct Part {
     uint16_t steps_end = 0;
     uint16_t values_end = 0;
+    UnixMs time = 0;  // Of its vote.
   };
 
-  UnixMs FirstDeadlineIn(std::span<const Values::Entry> entries) const;
+  // Of its keys that the part found alive. 0 if none has passed.
+  UnixMs LastPassedDeadline(size_t part, TimeSpan now) const;
   Part Before(size_t part) const { return part == 0 ? Part{} : parts_[part - 1]; }
   std::span<const Operation* const> StepsOf(size_t part) const {
     return {by_part_.data() + Before(part).steps_end, by_part_.data() + parts_[part].steps_end};
@@ -73,7 +74,6 @@ class Spread {
   std::string_view operations_;
   std::vector<Operation> steps_;  // All, and then the home's again.
   uint32_t step_count_ = 0;
-  UnixMs parts_time_ = 0;  // The latest.
   bool may_skip_ = false;
   bool has_deadlines_ = false;
   absl::InlinedVector<Part, 4> parts_;

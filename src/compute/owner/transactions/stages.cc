@@ -190,13 +190,13 @@ std::optional<Writes::Stage> Writes::HeedTransactions(Group& batch) {
   return Stage::kDeciding;
 }
 
-std::optional<Writes::Stage> Writes::ExpireKeys(Group& batch, const Demand& demand) {
-  const auto last_deadline_up_to = [&](UnixMs time) {
+std::optional<Writes::Stage> Writes::ExpireKeys(Group& batch, const Demand& demand, UnixMs& time) {
+  const auto last_deadline_up_to = [&](UnixMs limit) {
     UnixMs last = 0;
     for (const Demand::Key& key : demand.keys) {
       const Values::Entry* entry = batch.values().Find(key.key);
       const UnixMs deadline = entry != nullptr ? entry->Get().value_or(Excerpt{}).deadline : 0;
-      if (deadline <= time) last = std::max(last, deadline);
+      if (deadline <= limit) last = std::max(last, deadline);
     }
     return last;
   };
@@ -209,24 +209,16 @@ std::optional<Writes::Stage> Writes::ExpireKeys(Group& batch, const Demand& dema
     return Stage::kAwaitsClocks;
   }
   const TimeSpan now = time_.At(*clocks);
-  const UnixMs passed = last_deadline_up_to(now.earliest);
+  time = now.earliest;
+  const UnixMs passed = last_deadline_up_to(time);
   if (time_.Reach(passed, now)) return std::nullopt;
   return AwaitTime(batch, passed, now);
 }
 
-Writes::Stage Writes::VoteAgain(Group& batch, UnixMs now) {
-  const Attempt& write = batch.undecided();
-  if (!coordinator_.ReleaseExpired(*write.across, now)) {
-    TurnAway(write, Code::kBusy, Refusal::kClocks);
-  } else if (Kept waiting = TakeAside(batch)) {
-    siding_.Add(std::move(waiting));
-  }
-  return Stage::kDeciding;
-}
-
 Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
   if (const std::optional<Stage> next = KeepPace(batch, /*clears=*/false)) return *next;
-  if (const std::optional<Stage> next = ExpireKeys(batch, demand)) return *next;
+  UnixMs time = log_.state().time;
+  if (const std::optional<Stage> next = ExpireKeys(batch, demand, time)) return *next;
   const Attempt& write = batch.undecided();
   const wire::IntentCall call = write.call();
   Buffer& keys = shared_.bodies;
@@ -240,7 +232,7 @@ Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
     Fail(write, Code::kBusy, "the intent's id is in use");
     return Stage::kDeciding;
   }
-  wire::Vote vote{.keys = keys.view(), .time = log_.state().time};
+  wire::Vote vote{.keys = keys.view(), .time = time};
   if (call.sender != kNobody) {
     const Instant now = lane_.loop.ExactNow();
     const Instant used =
@@ -271,8 +263,13 @@ Writes::Stage Writes::Close(Group& batch) {
     });
     return Stage::kDeciding;
   }
+  std::span<const Operation> steps = write.steps;
+  if (steps.front().kind == Operation::Kind::kExpire) {
+    time_.BreakStopsToReach(static_cast<UnixMs>(steps.front().expiry_ms));
+    steps = steps.subspan(1);
+  }
   Values counters;
-  counters.Want(write.steps);
+  counters.Want(steps);
   counters.Sort();
   bool are_locked = true;
   for (Values::Entry& counter : counters.entries()) {
@@ -282,7 +279,7 @@ Writes::Stage Writes::Close(Group& batch) {
   }
   const UnixMs time = log_.state().time;
   Effect effect =
-      Evaluate(write.steps, counters, keys_.watches(), {time, time}, std::move(shared_.outcomes));
+      Evaluate(steps, counters, keys_.watches(), {time, time}, std::move(shared_.outcomes));
   if (!are_locked || effect.failure != wire::Failure::kNone) {
     Fail(write, Code::kInvalid, "the additions do not fit their intent");
     return Stage::kDeciding;

@@ -129,7 +129,8 @@ class Evaluation {
       return watches_.IsUnchanged(step.key, step.watch) &&
              !HasPassed(watches_.DeadlineOf(step.key));
     }
-    return step.watch != 0 && step.watch == entry->foreign.watch;
+    return step.watch != 0 && step.watch == entry->foreign.watch &&
+           !HasPassed(entry->Get().value_or(Excerpt{}).deadline);
   }
 
   std::optional<Excerpt> Current(const Operation& step, std::optional<Written> written) const {

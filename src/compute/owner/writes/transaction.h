@@ -31,7 +31,7 @@ struct Effect {
 
 // Works out the effect, given the value of every key that must be read. If a check or any other
 // step fails, or a limit is passed, it has no mutations, and its outcomes say why. They use the
-// room of `spare`. The keys of other groups are in `foreign`, and none has expired by `now`.
+// room of `spare`. The keys of other groups are in `foreign`.
 Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches,
                 TimeSpan now = {}, Buffer spare = {}, const Values* foreign = nullptr);
 // For a kEraseRange in a range with these bounds.

@@ -695,8 +695,6 @@ Writes::Stage Writes::Decide(Group& batch) {
   if (NamesDeadlineBetween(write.all_steps(), clocks->latest, logged_time))
     return turn_away(Refusal::kClocks);
   const TimeSpan now = time_.At(*clocks);
-  if (write.across && write.across->FirstDeadline() <= now.earliest)
-    return VoteAgain(batch, now.earliest);
   LongWrite* const delegated =
       write.long_write && !write.long_write->uses_watches ? write.long_write.get() : nullptr;
   // While the worker had it, a reader may have seen one of its keys expire.
@@ -714,9 +712,9 @@ Writes::Stage Writes::Decide(Group& batch) {
   Effect effect =
       Evaluate(write.all_steps(), batch.values(), keys_.watches(), now, std::move(shared_.outcomes),
                write.across ? &write.across->values() : nullptr);
-  if (write.across && write.across->ClocksClash(effect, *clocks))
+  if (write.across && coordinator_.ClocksClash(*write.across, effect, *clocks, now))
     return turn_away(Refusal::kClocks);
-  if (write.across && !coordinator_.PutDeliveries(*write.across, effect, shared_.bodies)) {
+  if (write.across && !coordinator_.PutDeliveries(*write.across, effect, now, shared_.bodies)) {
     Fail(write, Code::kTooLarge, Coordinator::kDeliveriesTooLarge);
     return Stage::kDeciding;
   }

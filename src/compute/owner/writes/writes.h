@@ -203,9 +203,8 @@ class Writes final : Siding::Host {
   // Nothing if the write may go on to be evaluated.
   std::optional<Stage> HeedTransactions(Group& batch);
   // Of a Prepare. Nothing once the log's time has reached all its keys' deadlines that have passed.
-  std::optional<Stage> ExpireKeys(Group& batch, const Demand& demand);
-  // For a transaction whose votes show a key that should be gone by `now`.
-  Stage VoteAgain(Group& batch, UnixMs now);
+  // It sets `time` to the range's, if any of them has a deadline.
+  std::optional<Stage> ExpireKeys(Group& batch, const Demand& demand, UnixMs& time);
   Stage Open(Group& batch, const Demand& demand);
   Stage Close(Group& batch);
   void LogLinked(const Attempt& write, log::Entry entry, std::span<const log::Mutation> mutations);

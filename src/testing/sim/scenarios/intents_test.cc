@@ -513,17 +513,41 @@ TEST_F(Intents, AKeyThatAnotherHomeReadsExpiresOnlyWithItsRangesTime) {
   EXPECT_GE(first_log_->state().time, deadline);
 }
 
-TEST_F(Intents, APartVotesAgainIfItsKeyExpiresBeforeTheDecision) {
+TEST_F(Intents, APartLogsADeadlineThatPassesBeforeTheDecisionThoughItsTimeIsStopped) {
   const UnixMs deadline = PutExpiring({"b", "y"}, 30ms);
+  scene_.BeginCall(
+      wire::Hold{.key = "a", .stop = {.time = deadline - 1, .reader = 1}, .keys = {{"c", "d"}}},
+      [](const auto& /*result*/) {});
   scene_.Pass(10ms);
   const Call& check = Begin({{.kind = Kind::kCheck, .key = "y", .condition = Condition::kAbsent},
                              Present("b"),
                              Add("y", 1)});
   while (CountLeft() == 0) scene_.Pass(10us);
   scene_.CutOff(scene_.compute(0), scene_.compute(1), 50ms);
-  scene_.Pass(200ms);
+  scene_.Pass(150ms);
   EXPECT_EQ(check.code, Code::kCheckFailed);
   EXPECT_GE(first_log_->state().time, deadline);
+}
+
+TEST_F(Intents, OneEndsAtOnceThoughItsKeysExpireOneByOne) {
+  const UnixMs first = PutExpiring({"y"}, 1s);
+  std::deque<std::string> keys;
+  Steps puts;
+  Steps reads;
+  for (int64_t count = 0; count < 300; ++count) {
+    const std::string& key = keys.emplace_back(fmt::format("b{{g}}{}", count));
+    puts.push_back({.kind = Kind::kPut,
+                    .key = key,
+                    .expiry = Operation::Expiry::kAt,
+                    .expiry_ms = static_cast<int64_t>(first) + count});
+    reads.push_back({.key = key, .report = Operation::Report::kPresence});
+  }
+  reads.push_back(Add("x", 1));
+  ASSERT_EQ(scene_.Write(puts), Code::kOk);
+  scene_.Pass(1s);
+  const Call& call = Begin(reads);
+  scene_.Pass(30ms);
+  EXPECT_EQ(call.code, Code::kOk);
 }
 
 TEST_F(Intents, AWatchOfAKeyThatHasExpiredUnseenHolds) {
