@@ -59,6 +59,7 @@ class EtcdRecorder {
   absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
   // Whether etcd or the folders show an earlier run under this name. Only after that.
   bool has_run_before() const { return has_run_before_; }
+  uint64_t run() const { return run_; }  // Likewise.
   // Records a setback if the folders show one, and returns the count.
   absl::StatusOr<uint64_t> CountSetbacks(const Testimony& folders);
   // Leaves the mark with those two and without a token. Returns the one that this call surely

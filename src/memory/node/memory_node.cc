@@ -177,6 +177,8 @@ class MemoryNode final : public Node {
         .count_setbacks = std::bind_front(&EtcdRecorder::CountSetbacks, &*recorder_),
         .pair_id = folders_.pair_id(),
         .start = membership_->start(),
+        .last_run = folders_.run(),
+        .run = recorder_->run(),
         .journal_offset_min = past->latest_end,
         .outdated_ranges = {past->outdated.begin(), past->outdated.end()},
         .missed_run = past->missed_run || folders_.lost(),

@@ -75,6 +75,9 @@ struct Environment {
   // Of these disks and this process, as its marks name them.
   uint64_t pair_id = 0;
   uint64_t start = 0;
+  // The numbers of the disks' last run and of this one, which is higher.
+  uint64_t last_run = 0;
+  uint64_t run = 0;
   // If the node has run on other disks since these: where their journal ended, and what they held.
   uint64_t journal_offset_min = 0;
   std::vector<RangeId> outdated_ranges;

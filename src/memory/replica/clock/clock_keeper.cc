@@ -97,7 +97,9 @@ void ClockKeeper::Save(Duration time) {
   saved_ = time;
   offloader_.Run(
       node_.environment.flushers,
-      [&disk = node_.environment.files, time] { return SaveSteadyTime(disk, time); },
+      [&environment = node_.environment, time] {
+        return SaveSteadyTime(environment.files, time, environment.level(), environment.run);
+      },
       [](const absl::Status& /*saved*/) {});
 }
 

@@ -149,14 +149,22 @@ TEST_F(SteadyTimeTest, AnOperatorStepsItIfTheirClocksAgreeAndPeersDoNotUndoThatA
 
 TEST(SavedTime, ItHasTheseBytesAndADamagedOneCountsAsNone) {
   io::MemoryDisk disk;
-  EXPECT_EQ(LoadSteadyTime(disk).value(), std::nullopt);
-  ASSERT_TRUE(SaveSteadyTime(disk, 0x0102030405060708ns).ok());
+  EXPECT_EQ(LoadSteadyTime(disk, 9).value(), std::nullopt);
+  ASSERT_TRUE(SaveSteadyTime(disk, 0x0102030405060708ns, kSavedTimeLevel, 7).ok());
   EXPECT_EQ(io::LoadSmallFile(disk, "node-time").value(), "\x01\x08\x07\x06\x05\x04\x03\x02\x01");
-  EXPECT_EQ(LoadSteadyTime(disk).value(), 0x0102030405060708ns);
+  EXPECT_EQ(LoadSteadyTime(disk, 9).value(), 0x0102030405060708ns);
   disk.FlipBit("node-time", 100);
-  EXPECT_EQ(LoadSteadyTime(disk).value(), std::nullopt);
+  EXPECT_EQ(LoadSteadyTime(disk, 9).value(), std::nullopt);
   ASSERT_TRUE(io::SaveSmallFile(disk, "node-time", "\x02 of a later release").ok());
-  EXPECT_FALSE(LoadSteadyTime(disk).ok());
+  EXPECT_FALSE(LoadSteadyTime(disk, 9).ok());
+}
+
+TEST(SavedTime, ItCountsAsNoneIfAReleaseThatIgnoresItHasRunSince) {
+  io::MemoryDisk disk;
+  ASSERT_TRUE(SaveSteadyTime(disk, 0x0102030405060708ns, kSavedTimeLevel - 1, 7).ok());
+  EXPECT_EQ(io::LoadSmallFile(disk, "node-time").value(), "\1\x08\7\6\5\4\3\2\1\7");
+  EXPECT_EQ(LoadSteadyTime(disk, 7).value(), 0x0102030405060708ns);
+  EXPECT_EQ(LoadSteadyTime(disk, 8).value(), std::nullopt);
 }
 
 }  // namespace
