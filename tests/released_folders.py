@@ -21,6 +21,7 @@ import redis
 
 from admin import Rows, everything, post_to_etcd, starts, write
 from cluster import Cluster
+from continuous import Backup
 from journal_folders import start_with_journal_folder
 from patience import pipelined
 from preload import preload
@@ -32,6 +33,7 @@ CASES = {"disk-stopped": ("disk", False), "memory-stopped": ("memory", False),
 MEMORY_NODES = [f"memory-{index}" for index in range(4)]
 HAS_JOURNAL_FOLDER = "memory-2"
 SNAPSHOT_BOUNDS = ("c", "d")
+FAR_DEADLINE_MS = 4_000_000_000_000
 
 
 def as_text(rows: Rows) -> dict[str, str]:
@@ -53,6 +55,21 @@ def lasting_keys(cluster: Cluster) -> dict[str, str]:
             for pair in pairs if "lease" not in pair}
 
 
+def etcd_progress(cluster: Cluster) -> tuple[int, int]:
+    """Its revision, and by how much its Raft index is ahead of that."""
+    status = post_to_etcd(cluster, "maintenance/status", {})
+    revision = int(status["header"]["revision"])
+    return revision, int(status["raftIndex"]) - revision
+
+
+def advance_etcd(cluster: Cluster, revision: int, lead: int) -> None:
+    """With less of either, the nodes would rightly take it for one that was restored."""
+    for _ in range(revision):
+        post(cluster, "put", key="filler")
+    for _ in range(lead + 1):
+        post(cluster, "deleterange", key="filler")
+
+
 def unpack(archive: Path, cluster: Cluster) -> Any:
     """Starts only etcd, with the stored keys. Returns the archive's `facts.json`."""
     shutil.unpack_archive(archive, cluster.dir)
@@ -62,6 +79,7 @@ def unpack(archive: Path, cluster: Cluster) -> Any:
     layout["settings"]["base-port"] = str(cluster.base_port)
     (cluster.dir / "cluster.json").write_text(json.dumps(layout))
     cluster.start("etcd-0")
+    advance_etcd(cluster, *facts.get("etcd_progress", (0, 0)))  # Releases before 0.5 kept none.
     for key, value in facts["etcd"].items():
         post(cluster, "put", key=key,
              value=re.sub(r"(?<=127.0.0.1:)\d+", lambda port: str(int(port[0]) + shift), value))
@@ -175,10 +193,31 @@ def run_case(cluster: Cluster, ack: str, killed: bool) -> dict[str, Any]:
     return {"time": int(time.time()), "rows": as_text(rows), "doubtful": as_text(doubtful),
             "dumped": as_text(dumped), "snapshot": snapshot.decode(),
             "starts": [start.decode() for start in starts(status)],
-            "etcd": lasting_keys(cluster)}
+            "etcd": lasting_keys(cluster), "etcd_progress": etcd_progress(cluster)}
 
 
-def pack(cluster: Cluster, facts: dict[str, Any], archive: Path) -> None:
+def back_up(cluster: Cluster) -> dict[str, Any]:
+    """A base, and then changes of each kind."""
+    cluster.up()
+    cluster.run("split", "c")
+    rows: Rows = {}
+    overwrite(cluster, rows, b"abcd", "in the base", count=100)
+    client = cluster.patient()
+    with Backup(cluster, cluster.dir / "backup").running() as backup:
+        point, rows_at_point = backup.next_point(), dict(rows)
+        client.execute_command("DELRANGE", "b", "c050")
+        client.delete("d001")
+        rows = {key: value for key, value in rows.items()
+                if not b"b" <= key < b"c050" and key != b"d001"}
+        overwrite(cluster, rows, b"ae", "in the changes", count=50)
+        client.pexpireat("a099", FAR_DEADLINE_MS)
+        backup.next_point()
+    assert everything(cluster.redis()) == rows
+    return {"rows": as_text(rows), "point": point, "rows_at_point": as_text(rows_at_point)}
+
+
+def pack(cluster: Cluster, facts: dict[str, Any], archive: Path,
+         patterns: tuple[str, ...] = ("*.json", "dump", "memory-*")) -> None:
     def anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo:
         member.uid = member.gid = member.mtime = 0
         member.uname = member.gname = ""
@@ -192,7 +231,7 @@ def pack(cluster: Cluster, facts: dict[str, Any], archive: Path) -> None:
                         for node in layout["nodes"]]}
     (cluster.dir / "cluster.json").write_text(json.dumps(layout))
     with tarfile.open(archive, "w:xz") as tar:
-        for pattern in ("*.json", "dump", "memory-*"):
+        for pattern in patterns:
             for path in sorted(cluster.dir.glob(pattern)):
                 tar.add(path, path.name, filter=anonymous)
 
@@ -209,6 +248,9 @@ def main(target: Path) -> None:
                 (cluster.dir / "stall-flushes").unlink(missing_ok=True)
                 cluster.close()
             pack(cluster, facts, target / f"{name}.tar.xz")
+        with contextlib.closing(Cluster(Path(scratch) / "backed-up")) as cluster:
+            facts = back_up(cluster)
+        pack(cluster, facts, target / "backup.tar.xz", ("facts.json", "backup"))
 
 
 if __name__ == "__main__":

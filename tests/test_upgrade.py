@@ -2,22 +2,25 @@
 
 import json
 import os
+import shutil
 import tarfile
 import time
 from pathlib import Path
 
 import pytest
+import redis
 
 from admin import everything, starts, write
 from closures import up_on_trust
+from continuous import rfc3339
 from journal_folders import start_with_journal_folder
 from patience import patiently
 from preload import preload
-from released_folders import (CASES, HAS_JOURNAL_FOLDER, MEMORY_NODES, SNAPSHOT_BOUNDS, as_rows,
-                              unpack)
+from released_folders import (CASES, FAR_DEADLINE_MS, HAS_JOURNAL_FOLDER, MEMORY_NODES,
+                              SNAPSHOT_BOUNDS, as_rows, unpack)
 
 RELEASED = Path(__file__).with_name("released")
-RELEASES = ["0.1.0", "0.1.1", "0.1.2", "0.1.3", "0.2.0", "0.3.0", "0.4.0", "0.4.1"]
+RELEASES = ["0.1.0", "0.1.1", "0.1.2", "0.1.3", "0.2.0", "0.3.0", "0.4.0", "0.4.1", "0.5.0"]
 
 
 def start(cluster):
@@ -71,3 +74,30 @@ def test_a_released_dump_is_restored(cluster, tmp_path, release):
         (tmp_path / "dump").write_bytes(archive.extractfile("dump").read())
     cluster.run("restore", tmp_path / "dump")
     assert everything(cluster.redis()) == as_rows(facts["dumped"])
+
+
+@pytest.mark.parametrize("release", ["0.4.1", "0.5.0"])
+def test_a_released_backup_is_restored(cluster, tmp_path, release):
+    shutil.unpack_archive(RELEASED / release / "backup.tar.xz", tmp_path / "released")
+    facts = json.loads((tmp_path / "released/facts.json").read_text())
+    cluster.run("restore", tmp_path / "released/backup")
+    assert everything(cluster.redis()) == as_rows(facts["rows"])
+    assert cluster.patient().pexpiretime("a099") == FAR_DEADLINE_MS
+    for half in (("", "m"), ("m", "")):
+        cluster.patient().execute_command("DELRANGE", *half)
+    cluster.run("restore", tmp_path / "released/backup", "--until", rfc3339(facts["point"] + 0.001))
+    assert everything(cluster.redis()) == as_rows(facts["rows_at_point"])
+
+
+def test_the_last_releases_cluster_gets_new_formats_only_when_its_upgrade_is_finished(new_cluster):
+    cluster = new_cluster
+    unpack(RELEASED / RELEASES[-1] / "disk-stopped.tar.xz", cluster)
+    start(cluster)
+    client, level = cluster.patient(), cluster.status()["level"]
+    assert client.execute_command("ADDBY", "{a}n", 2) == b"OK"
+    with pytest.raises(redis.ResponseError, match="weir upgrade finish"):
+        client.mset({"{a}n": 3, "{e}n": 4})
+    assert "weir upgrade finish" in cluster.run("demote", check=False).stderr
+    cluster.run("upgrade", "finish")
+    assert cluster.status()["level"] == level + 1
+    assert client.mset({"{a}n": 3, "{e}n": 4})

@@ -5,14 +5,17 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <map>
 #include <set>
+#include <utility>
 
 #include "common/base/codec.h"
 
 namespace weir::fuzz {
 
 // One line for each struct with its fields, for each field that a later version has added, for
-// each value of an enum, and for each call. So whatever may be added to the wire only adds lines.
+// the order of one version's fields, for each value of an enum, and for each call. So whatever may
+// be added to the wire only adds lines.
 class Schema {
  public:
   template <class... Messages>
@@ -80,15 +83,23 @@ class Schema {
     const std::vector<std::string> names = absl::StrSplit(T::FieldNames(), ", ");
     std::string line = TypeName<T>() + " {";
     auto name = names.begin();
+    std::map<uint16_t, std::string> orders;
     const auto add = [&](const auto& field) {
+      std::set<uint16_t> outer = std::exchange(versions_, {});
       if constexpr (requires { MarkOf(field); }) {
         lines.insert(fmt::format("{} since {} {{ {}: {}; }}", TypeName<T>(), MarkOf(field).first,
-                                 *name++, Add(field.value)));
+                                 *name, Add(field.value)));
+        versions_.insert(MarkOf(field).first);
       } else {
-        line += fmt::format(" {}: {};", *name++, Add(field));
+        line += fmt::format(" {}: {};", *name, Add(field));
       }
+      for (const uint16_t version : versions_) orders[version] += " " + *name;
+      versions_.merge(outer);
+      ++name;
     };
     std::apply([&](const auto&... fields) { (add(fields), ...); }, value.Fields());
+    for (const auto& [version, order] : orders)
+      lines.insert(fmt::format("{} since {} in the order{}", TypeName<T>(), version, order));
     lines.insert(line + " }");
     return TypeName<T>();
   }
@@ -102,6 +113,8 @@ class Schema {
     Add(Message::kType);
     lines.insert(line);
   }
+
+  std::set<uint16_t> versions_;  // Of the fields that have been met inside the present one.
 };
 
 }  // namespace weir::fuzz
