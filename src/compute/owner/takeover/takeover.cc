@@ -286,7 +286,17 @@ void Takeover::Decide() {
   if (take_.accept_loss) {
     verdict.best = quorum::BestOf(evidence_, nodes_);
     verdict.basis = nodes_;
-    if (AllFenced(nodes_) && !verdict.best.empty()) return Recheck(verdict);
+    if (AllFenced(nodes_) && !verdict.best.empty()) {
+      // A new copy counts only by this fence, which is of no use until its folders have the level.
+      const uint32_t level = logs_.at(verdict.best).level;
+      bool have_level = true;
+      for (const auto& [node, fenced] : fenced_) {
+        if (fenced.level >= level) continue;
+        have_level = false;
+        lane_.PeerNamed(node).calls().Call(wire::RaiseLevel{level}, [](const auto& /*result*/) {});
+      }
+      return have_level ? Recheck(verdict) : RetrySoon("some folders have yet to reach its level");
+    }
   } else if (verdict.adoptable()) {
     const log::RangeState& log = logs_.at(verdict.best);
     const bool most_hold = log.votes().IsQuorum(HoldersAmong(verdict.basis));
