@@ -73,8 +73,8 @@ if(WEIR_TESTS)
   weir_module(testing/sim weir_client weir_control weir_owner weir_replica CLI11::CLI11)
   weir_program(weir-sim src/testing/sim/main.cc weir_sim)
   weir_module(testing/fuzz weir_backup weir_sim weir_memory_node weir_resp weir_local)
-  set_source_files_properties(src/testing/fuzz/frozen_wire_test.cc src/testing/fuzz/releases.cc
-                              PROPERTIES COMPILE_DEFINITIONS WEIR_SOURCE="${PROJECT_SOURCE_DIR}/src")
+  set_source_files_properties(src/testing/fuzz/releases.cc PROPERTIES
+                              COMPILE_DEFINITIONS WEIR_SOURCE="${PROJECT_SOURCE_DIR}/src")
 endif()
 # For scripts/fuzz.
 if(WEIR_SANITIZE MATCHES fuzzer-no-link)

@@ -173,7 +173,7 @@ class Storable {
 };
 
 TEST(FrozenStorage, AReleasesLevelAllowsJustWhatTheReleaseStores) {
-  for (const Release& release : Releases()) {
+  for (const ReleaseRecord& release : Releases()) {
     EXPECT_EQ(Storable(release.level).lines(), release.stored)
         << "release " << release.name << " has level " << release.level
         << "; see docs/formats/changing.md";

@@ -35,15 +35,11 @@
 #include "protocol/wire/summons_calls.h"
 #include "protocol/wire/use_calls.h"
 #include "protocol/wire/witness_calls.h"
+#include "testing/fuzz/releases.h"
 #include "testing/fuzz/schema.h"
 
 namespace weir::fuzz {
 namespace {
-
-using Lines = std::set<std::string>;
-
-const std::filesystem::path kSource = WEIR_SOURCE;
-const std::filesystem::path kGolden = kSource / "testing/fuzz/golden_wire.txt";
 
 Lines Messages() {
   using namespace wire;
@@ -142,13 +138,17 @@ std::string ReplyFrames() {
   return wiretap.Heard();
 }
 
-std::string Verbs(Duration age = 0ns) {
+std::string Verbs(Duration age = 0ns, uint16_t wire_version = io::kWireVersion) {
   struct Deaf final : pool::QueuePair::Listener {
     void OnCompletion(const pool::Completion& /*completion*/) override {}
     void OnBroken() override {}
   } listener;
   Wiretap wiretap;
+  wiretap.loop.wire_version = wire_version;
   const auto verbs = pool::ConnectQueuePair(wiretap.loop, {"tap"}, listener);
+  verbs->Read(1, 0, 0, {});  // So that the handshake ends.
+  wiretap.Heard();
+  wiretap.tap.heard.clear();
   verbs->Backdate(age);
   verbs->Read(1, 2, 3, {});
   verbs->Write(4, 5, "bytes", {});
@@ -220,15 +220,8 @@ Lines Today() {
   return lines;
 }
 
-Lines LinesOf(const std::filesystem::path& path) {
-  Lines lines;
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) lines.insert(line);
-  return lines;
-}
-
 TEST(FrozenWire, NoMessageHasChanged) {
-  const Lines golden = LinesOf(kGolden);
+  const Lines golden = LinesOf(kGoldenWire);
   const Lines today = Today();
   for (const std::string& line : golden) {
     EXPECT_TRUE(today.contains(line)) << "old programs need this; see docs/formats/changing.md:\n"
@@ -236,6 +229,14 @@ TEST(FrozenWire, NoMessageHasChanged) {
   }
   for (const std::string& line : today)
     EXPECT_TRUE(golden.contains(line)) << "this is new:\n" << line;
+}
+
+TEST(FrozenWire, AReleaseGetsOnlyTheVerbsThatItKnows) {
+  for (const ReleaseRecord& release : Releases()) {
+    const std::string bytes = absl::BytesToHexString(Verbs(300ms, release.wire_version));
+    EXPECT_THAT(release.wire, testing::Contains(testing::EndsWith("verbs: " + bytes)))
+        << release.name;
+  }
 }
 
 TEST(FrozenWire, NoMessageIsLeftOut) {
@@ -255,7 +256,7 @@ TEST(FrozenWire, NoMessageIsLeftOut) {
 }
 
 TEST(FrozenWire, DISABLED_Record) {
-  std::ofstream file(kGolden);
+  std::ofstream file(kGoldenWire);
   for (const std::string& line : Today()) file << line << '\n';
   EXPECT_TRUE(file.flush());
 }

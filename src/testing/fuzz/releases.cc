@@ -48,23 +48,23 @@ Lines LinesOf(const std::filesystem::path& path) {
   return lines;
 }
 
-std::vector<Release> Releases() {
-  std::vector<Release> releases;
+std::vector<ReleaseRecord> Releases() {
+  std::vector<ReleaseRecord> releases;
   for (const auto& entry : std::filesystem::directory_iterator(kReleased)) {
     const std::filesystem::path& folder = entry.path();
-    Release release{.name = folder.filename(),
-                    .wire = LinesOf(folder / "wire.txt"),
-                    .stored = LinesOf(folder / "stored.txt")};
+    ReleaseRecord release{.name = folder.filename(),
+                          .wire = LinesOf(folder / "wire.txt"),
+                          .stored = LinesOf(folder / "stored.txt")};
     std::string label;
     std::ifstream numbers(folder / "numbers.txt");
     WEIR_CHECK(!(numbers >> label >> release.wire_version >> label >> release.level).fail());
     if (release.wire_version >= io::kWireVersionMin) releases.push_back(std::move(release));
   }
-  std::ranges::sort(releases, {}, &Release::wire_version);
+  std::ranges::sort(releases, {}, &ReleaseRecord::wire_version);
   return releases;
 }
 
-Lines WireConflicts(const Release& release, uint16_t wire_version, const Lines& wire) {
+Lines WireConflicts(const ReleaseRecord& release, uint16_t wire_version, const Lines& wire) {
   Lines known_types;
   for (const std::string& line : release.wire) known_types.insert(Line(line).type);
   // An older node refuses a call that it does not know.

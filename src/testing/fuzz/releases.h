@@ -17,7 +17,7 @@ extern const std::filesystem::path kReleased;
 
 Lines LinesOf(const std::filesystem::path& path);
 
-struct Release {
+struct ReleaseRecord {
   std::string name;
   uint16_t wire_version = 0;
   uint32_t level = 0;
@@ -26,9 +26,9 @@ struct Release {
 };
 
 // Those with which today's program still speaks.
-std::vector<Release> Releases();
+std::vector<ReleaseRecord> Releases();
 
 // The lines by which a program with that wire would misunderstand the release.
-Lines WireConflicts(const Release& release, uint16_t wire_version, const Lines& wire);
+Lines WireConflicts(const ReleaseRecord& release, uint16_t wire_version, const Lines& wire);
 
 }  // namespace weir::fuzz

@@ -10,18 +10,18 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-Release Named(std::string_view name) {
-  for (Release& release : Releases()) {
+ReleaseRecord Named(std::string_view name) {
+  for (ReleaseRecord& release : Releases()) {
     if (release.name == name) return release;
   }
   return {};
 }
 
 TEST(Releases, TodaysWireSuitsEachOfThem) {
-  const std::vector<Release> releases = Releases();
+  const std::vector<ReleaseRecord> releases = Releases();
   ASSERT_FALSE(releases.empty());
   EXPECT_EQ(releases.front().wire_version, io::kWireVersionMin);
-  for (const Release& release : releases) {
+  for (const ReleaseRecord& release : releases) {
     EXPECT_THAT(WireConflicts(release, io::kWireVersion, LinesOf(kGoldenWire)), IsEmpty())
         << "release " << release.name << " speaks version " << release.wire_version
         << "; see docs/formats/changing.md";
@@ -43,9 +43,10 @@ class WireRules : public testing::Test {
     return WireConflicts(release_, version, wire);
   }
 
-  const Release release_{.wire_version = 14,
-                         .wire = {"wire::Hold { key: bytes; }", "wire::OwnerCall::kHold = 4",
-                                  "wire::Hold since 14 { party: fixed64; }", "rpc::Code::kOk = 0"}};
+  const ReleaseRecord release_{
+      .wire_version = 14,
+      .wire = {"wire::Hold { key: bytes; }", "wire::OwnerCall::kHold = 4",
+               "wire::Hold since 14 { party: fixed64; }", "rpc::Code::kOk = 0"}};
 };
 
 TEST_F(WireRules, OnlyANewVersionMayAddFieldsAndCalls) {
