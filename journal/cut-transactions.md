@@ -1,6 +1,6 @@
 # Transactions that a recovery cuts
 
-**A recovered range refuses every write that was numbered before its recovery. The command gives the time from which transactions across groups may be left in part.**
+**A transaction across groups names the recovery that its home had been through, and a home that has had another refuses it. The command gives the time from which transactions across groups may be left in part.**
 
 ## The problem
 
@@ -14,13 +14,18 @@
 | Option | Verdict |
 | --- | --- |
 | Each part remembers the numbers that it has applied, and refuses a second Prepare | It needs no clock, and costs every transaction an entry in each part's retry table. A join would mix those with the home's results. |
-| A write names the leap of the route by which it was first sent | It needs no clock, but a field in each write. The client's route may be old, so the owner would have to check it. |
+| A write names the leap of the route by which it was first sent | Routes may be old for good while the lane stays the same, and a client keeps the higher of two epochs. |
 | A recovered range refuses all such writes that are in doubt | Then each later fail-over would give `UNKNOWN`. |
-| **The recovery raises the range's horizon to the present** | Built. The join record that ends a recovery already has a field for it, and a write in doubt below a horizon already ends as `UNKNOWN`. |
+| The recovery raises the range's horizon to the present | Built first, and in b088940c. It [paid twice](bugs/a-retry-after-a-recovery-pays-twice.md) if the client's clock was ahead of the new owner's by more than the outage. It also ended writes to one group as `UNKNOWN`, needlessly. |
+| The horizon is the highest of several clocks | One fast client still passes it, and one fast node would misdate every client. |
+| A client names the highest recovery that it has heard of anywhere | One number is enough for that. But one plan reopens its ranges one after another, and a cluster may be put back from copies, so a later recovery need not be higher. |
+| **A transaction names its home's recovery, which must be the present one** | Built. |
 
-A write that is not in doubt gets a new number. One to a single group that is in doubt now ends as `UNKNOWN` too, even if the copy had its result.
+The number is the epoch divided by 2²⁴, so no log stores anything new. It travels in the step that names the home, so writes to one group have the same bytes as before. Every attempt names it, since the network may hold a first attempt until a second has landed and been lost.
 
-The refusal told a client to go on 30 s above the floor, since horizons used to trail by that much. With a horizon at the present, all its later numbers, and the feed's times, would have been 30 s ahead. It is now sent to the owner's time if that passes the floor.
+A refusal tells the home's number. A write that cannot have landed takes it and goes on, and the client remembers it for that range. Any other ends as `UNKNOWN`, unless the recovered copy has its result.
+
+It costs each client one round trip for each recovered range. A join with a recovered neighbour raises the number too, so a transaction that is in doubt just then, and was never logged, gets a needless `UNKNOWN`.
 
 ## The bound
 
@@ -35,7 +40,7 @@ It is taken from what the copy has applied, so it may be a record or two early. 
   The change feed's log does keep them while it has readers, and so does a backup, whose points are whole.
 - **Mending them.** The lost share was on the lost disks. Undoing the other shares would undo what later transactions have read.
 - **A user's own resend,** if its guard lay in the lost keys. It has the bytes of a first attempt, and the range has the state from before one. The command warns of it.
-- **Wrong clocks.** A client whose clock is ahead of the new owner's by more than the whole outage has numbers above the horizon, and its retry applies twice. The first two options above would end that. A fast client also makes the bound late by its error. The command drops a bound that lies in the future.
+- **Wrong clocks in the bound.** A fast client makes it late by its error. The command drops a bound that lies in the future.
 
 ## Tests
 

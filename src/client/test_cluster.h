@@ -11,6 +11,7 @@
 #include "protocol/lease/clock.h"
 #include "protocol/wire/batches.h"
 #include "protocol/wire/feed_calls.h"
+#include "protocol/wire/home_step.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/standby_calls.h"
 
@@ -43,6 +44,7 @@ struct Call {
   std::string value;  // Of a write's first step.
   uint64_t number = 0;
   uint64_t floor_distance = 0;
+  uint64_t recovery = 0;
   bool in_doubt = false;
   bool withdrawn = false;
   bool insists = false;
@@ -343,6 +345,7 @@ class TestCluster {
     if constexpr (requires { request.operations; }) {
       call.key = StepsOf(request).front().key;
       call.value = StepsOf(request).front().value;
+      call.recovery = wire::RecoveryNamedBy(StepsOf(request).front());
       call.floor_distance = request.floor_distance;
       call.number = request.number;
       call.in_doubt = request.in_doubt;

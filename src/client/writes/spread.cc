@@ -4,13 +4,15 @@
 
 #include "common/base/hash.h"
 #include "common/base/keys.h"
+#include "protocol/wire/home_step.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::client {
 
 size_t Spread::RoomFor(std::span<const Operation> steps) {
   const auto key_size = [](const Operation& step) { return step.key.size(); };
-  return wire::EncodedSizeMax({.key = std::ranges::max_element(steps, {}, key_size)->key});
+  return wire::EncodedSizeMax(
+      wire::HomeStep(std::ranges::max_element(steps, {}, key_size)->key, UINT64_MAX));
 }
 
 void Spread::Add(const Operation& step, std::string_view key) {

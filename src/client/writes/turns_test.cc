@@ -167,6 +167,30 @@ TEST_F(TurnsTest, AfterUnknownNoPartyWritesToItsGroupsUntilTheFloorHasPassedIt) 
   EXPECT_EQ(Await(later), kOk);
 }
 
+TEST_F(TurnsTest, OnlyOneThatCannotHaveLandedGoesOnAfterItsHomesRecovery) {
+  uint64_t recovery = 0;
+  std::vector<uint64_t> named;
+  script = [&](const Call& call) {
+    if (call.type != kWrite) return call.Serve();
+    named.push_back(call.recovery);
+    if (call.recovery == recovery) return call.Serve();
+    call.Fail(Code::kRetry, fmt::format("{}{}", wire::kHomeIsRecovered, recovery));
+  };
+  recovery = 300;
+  EXPECT_EQ(Await(PutAll({"a", "z"}, "1")), kOk);
+  EXPECT_EQ(Await(PutAll({"a", "z"}, "2")), kOk);
+  EXPECT_THAT(named, ElementsAre(0, 300, 300));
+
+  script = [&, after = script](const Call& call) {
+    if (call.type != kWrite || recovery != 300) return after(call);
+    ++recovery;
+    call.Fail(Code::kUncertain);
+  };
+  EXPECT_EQ(Await(PutAll({"a", "z"}, "3")), kUnknown);
+  EXPECT_EQ(Await(PutAll({"a", "z"}, "4")), kOk);
+  EXPECT_THAT(ValuesOf("a"), ElementsAre("1", "2", "4"));
+}
+
 TEST_F(TurnsTest, RandomWritesKeepTheirOrderThroughFaults) {
   const std::vector<std::string> keys = {"a", "b", "c", "d", "w", "x", "y", "z"};
   script = [&](const Call& call) {

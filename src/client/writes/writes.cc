@@ -5,6 +5,7 @@
 #include "common/base/counter.h"
 #include "common/base/hash.h"
 #include "common/base/kept_bytes.h"
+#include "protocol/wire/home_step.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::client {
@@ -127,13 +128,26 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
 
   void SetHome(size_t index) {
     key_ = spread_->keys[index];
-    Buffer step;
-    wire::EncodeOperation(step, {.key = key_});
-    char* const start = spread_->steps - step.size();
-    std::ranges::copy(step.view(), start);
-    operations_ = {start, step.size() + operations_.size()};
+    NameRecovery(writes_.RecoveryAt(key_));
     ++step_count_;
     group_ = PartyInGroup(party_, spread_->groups[index]);
+  }
+
+  void NameRecovery(uint64_t recovery) {
+    Buffer step;
+    wire::EncodeOperation(step, wire::HomeStep(key_, recovery));
+    char* const start = spread_->steps - step.size();
+    std::ranges::copy(step.view(), start);
+    operations_ = {start, operations_.data() + operations_.size()};
+  }
+
+  // Only a write that has landed nowhere may go on.
+  void OnRecovered(uint64_t recovery) {
+    writes_.NoteRecovery(key_, recovery);
+    if (fate_ == Fate::kUnlogged) return NameRecovery(recovery);
+    Raise(fate_, Fate::kInDoubt);
+    Raise(outlook_, Outlook::kHopeless);
+    GiveUpSoon();
   }
 
   // All that its neighbours use of it.
@@ -322,6 +336,9 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void OnFailure(Link& link, Code code, std::string_view detail) {
     if (code == Code::kStaleNumber ? in_doubt() : IsFinal(code) && code != Code::kBusy)
       Raise(outlook_, Outlook::kHopeless);
+    if (spread_ && code == Code::kRetry) {
+      if (const auto recovery = wire::RecoveryInDetail(detail)) OnRecovered(*recovery);
+    }
     if (code == Code::kDenied && in_doubt()) {
       outlook_ = Outlook::kDenied;
       denial_ = std::make_unique<std::string>(detail);
@@ -590,6 +607,18 @@ uint64_t Writes::BarrierFor(std::span<const Operation> steps) const {
 
 bool Writes::FloorHasPassed(uint64_t number) const {
   return number == 0 || lowest_ == nullptr || lowest_->number_ > number;
+}
+
+uint64_t Writes::RecoveryAt(std::string_view key) const {
+  if (recoveries_.empty()) return 0;
+  const RouteMap::Entry route = dispatcher_.locator().routes().Find(key);
+  const auto known = route ? recoveries_.find(route->range.id) : recoveries_.end();
+  return known != recoveries_.end() ? known->second : 0;
+}
+
+void Writes::NoteRecovery(std::string_view key, uint64_t recovery) {
+  if (const RouteMap::Entry route = dispatcher_.locator().routes().Find(key))
+    recoveries_[route->range.id] = recovery;
 }
 
 void Writes::ReadClock() {

@@ -65,6 +65,9 @@ class Writes {
   bool EndsWithLoad(uint64_t chain) const;
   bool AwaitsOtherBranch(const Write& write);
   void LeaveFork(const Write& write);
+  // A guess at wire::RecoveryOf() the key's range. Its owner corrects a wrong one.
+  uint64_t RecoveryAt(std::string_view key) const;
+  void NoteRecovery(std::string_view key, uint64_t recovery);
   void ReadClock();
   uint64_t NumberByClock() const { return wall_time_ + clock_offset_; }
   void Number(Write& write);
@@ -96,6 +99,7 @@ class Writes {
   // wait.
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;
   absl::flat_hash_map<uint64_t, Fork> forks_;  // By the hash of their group.
+  absl::flat_hash_map<RangeId, uint64_t> recoveries_;
   bool any_awaits_branch_ = false;
   Turns turns_;
   // The highest numbers that have ended as unknown.

@@ -23,6 +23,7 @@
 #include "compute/owner/writes/number_limit.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
+#include "protocol/wire/home_step.h"
 #include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
 
@@ -444,7 +445,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Submit(ItemRequester to, const wire::Write& request, Attempt& write,
               const KeyUses::Keys& keys) {
     ServedRange* range = Locate(to, request, {write.steps.front().key});
-    if (range == nullptr) return;
+    if (range == nullptr || (write.across && RefuseIfRecovered(to, write, range->log()))) return;
     // One that is starting was found by the bounds of its claim.
     write.is_in_bounds = unsettled_.empty();
     if (write.withdrawn) return range->Serve(write);
@@ -476,6 +477,17 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (!meets && !lane_.key_uses.FollowsHeldWrite(request)) return range->Serve(write);
     lane_.key_uses.HoldWrite(write.long_write ? KeepLong(to, write.long_write) : Keep(to, request),
                              range->log().range().id, request, std::move(write.place), meets);
+  }
+
+  // Not even a refusal may be logged, as that would say that nothing was changed.
+  bool RefuseIfRecovered(Item to, const Attempt& write, const Replicator& log) {
+    const uint64_t recovery = wire::RecoveryOf(log.epoch());
+    if (wire::RecoveryNamedBy(write.all_steps().front()) == recovery ||
+        log.retries().Find(write.client, write.number)) {
+      return false;
+    }
+    lane_.replies.Fail(to, Code::kRetry, fmt::format("{}{}", wire::kHomeIsRecovered, recovery));
+    return true;
   }
 
   // For good, as no later birth would help it.

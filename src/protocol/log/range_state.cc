@@ -97,7 +97,6 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   if (!adds_keys) {
     state.feed = {};  // It follows a recovery, which may have lost what readers have had.
     state.secondary = state.secondary.RecoveredIn(state.history.epoch());
-    if (retries.horizon != 0) state.retries.Forget(retries.horizon);
     return true;
   }
   state.feed.Join(join.feed, NewStream(state));

@@ -73,10 +73,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
     Append(log::Kind::kReplicas, log::Replicas{adoption.recovery_order->replicas});
   // A join, if only of no keys, ends any other range that turns up with some of these.
   if ((adoption.recovery_order || lacks_join) && !adoption.join && state_.sealed == 0) {
-    // A write in doubt may be among those that were lost, and yet have stayed in its other groups.
-    const bool may_span_groups = lane.directory.level() >= log::kTransactionsLevel;
-    const std::string retries =
-        Encoded(log::RetryTable::Image{.horizon = may_span_groups ? lane.loop.WallTime() : 0});
+    const std::string retries = Encoded(log::RetryTable::Image{});
     Append(log::Kind::kJoin, log::Join{.end = range().bounds.end, .retries = retries});
   }
   if (adoption.join) Append(log::Kind::kJoin, *adoption.join);

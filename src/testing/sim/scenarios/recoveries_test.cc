@@ -1,6 +1,9 @@
 // Recoveries by the real plan: each key comes from its latest copy, and that copy stays whole.
 
+#include <deque>
+
 #include "control/recovery/reopening.h"
+#include "protocol/wire/home_step.h"
 #include "protocol/wire/intent_calls.h"
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -132,9 +135,6 @@ class CutTransfers : public Scenario {
     upper_ = scene_.Call(wire::Split{"m"}).value();
     scene_.MoveToSecondSet(upper_.range.id);
     upper_ = RouteOf(scene_, "x");
-    for (const char* key : {"a", "x"}) {
-      wire::EncodeOperation(transfer_, {.kind = Operation::Kind::kAdd, .key = key, .amount = 1});
-    }
   }
 
   void RaiseLevel() {
@@ -143,7 +143,11 @@ class CutTransfers : public Scenario {
   }
   uint64_t WallTime() const { return (kWallTimeAtStart + scene_.now()).count(); }
   wire::Write Transfer() {
-    return {.client = 5, .number = WallTime(), .operations = transfer_.view()};
+    Buffer& steps = transfers_.emplace_back();
+    wire::EncodeOperation(steps, wire::HomeStep("a", wire::RecoveryOf(RouteOf(scene_, "a").epoch)));
+    for (const char* key : {"a", "x"})
+      wire::EncodeOperation(steps, {.kind = Operation::Kind::kAdd, .key = key, .amount = 1});
+    return {.client = 5, .number = WallTime(), .operations = steps.view()};
   }
   void GoBackTo(MemoryNode::Disks disks) {
     const Route lower = RouteOf(scene_, "a");
@@ -157,26 +161,33 @@ class CutTransfers : public Scenario {
 
   Scene scene_{6};
   Route upper_;
-  Buffer transfer_;
+  std::deque<Buffer> transfers_;
   std::vector<control::Reopening> plan_;
 };
 
 TEST_F(CutTransfers, OneInDoubtIsNotAppliedAgainInTheGroupThatKeptIt) {
   MemoryNode::Disks disks = scene_.memory(0).CopyDisks();
   wire::Write write = Transfer();
+  write.number = WallTime() + Duration(24h).count();  // Its client's clock is ahead.
   ASSERT_TRUE(scene_.Call(write));
   ASSERT_EQ(scene_.Get("x"), "1");
   GoBackTo(std::move(disks));
-  write.in_doubt = true;
-  Fixed64 floor = UINT64_MAX;
-  scene_.BeginCall(write, [&](const auto& result) {
-    EXPECT_TRUE(result.code == rpc::Code::kStaleNumber && Decode(result.detail, floor));
-  });
-  scene_.Pass(1s);
-  EXPECT_EQ(scene_.Get("x"), "1");
-  // The client's later numbers stay with the clocks.
-  EXPECT_LE(floor + wire::Write::kHorizonLag.count(), WallTime());
-  EXPECT_TRUE(scene_.Call(Transfer()));
+  // The last is the first attempt, which the network has held.
+  for (const auto& [in_doubt, withdrawn] : {std::pair{true, false}, {true, true}, {false, false}}) {
+    write.in_doubt = in_doubt;
+    write.withdrawn = withdrawn;
+    std::optional<uint64_t> told;
+    scene_.BeginCall(write, [&](const auto& result) {
+      EXPECT_EQ(result.code, rpc::Code::kRetry);
+      told = wire::RecoveryInDetail(result.detail);
+    });
+    scene_.Pass(1s);
+    EXPECT_EQ(told, 1);
+    EXPECT_EQ(scene_.Get("x"), "1");
+  }
+  wire::Write next = Transfer();
+  next.number = write.number + 1;
+  EXPECT_TRUE(scene_.Call(next));
   EXPECT_EQ(scene_.Get("x"), "2");
 }
 
