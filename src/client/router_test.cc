@@ -47,6 +47,23 @@ TEST_F(RouterTest, OperationsPastTheBoundAreRefused) {
   EXPECT_FALSE(last.code);
 }
 
+TEST_F(RouterTest, AWriteIsChargedForEachOfItsGroups) {
+  loop.stalled = {"a", "b", "c"};
+  for (const char* group : {"", "{g}"}) {
+    router = MakeRouter(loop, {"a"}, Shedding::kOff, nullptr, std::make_shared<Allowance>(kMiB));
+    std::deque<std::string> keys;
+    std::vector<Operation> steps;
+    while (steps.size() < kGroupCountMax)
+      steps.push_back(
+          {Operation::Kind::kErase, keys.emplace_back(group + std::to_string(steps.size()))});
+    const auto refused_count = std::make_shared<size_t>();
+    for (int count = 0; count < 20; ++count)
+      router->Transact(steps, [=](Status /*status*/, auto /*outcomes*/) { ++*refused_count; });
+    loop.RunFor(1ms);
+    EXPECT_EQ(*refused_count > 0, *group == '\0');
+  }
+}
+
 TEST(Allowance, BytesAreBoundedAndComeBack) {
   Allowance allowance;
   Allowance::Share share(allowance, Allowance::kByteCountMax - 10);

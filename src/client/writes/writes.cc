@@ -47,6 +47,15 @@ wire::Write AsSingleCall(wire::WriteBatch batch, const wire::WriteBatch::Item& i
           .silence = {batch.silence}};
 }
 
+// Of its Spread and its place in the Turns, whose tables grow by doubling.
+constexpr size_t kSizePerGroup = 512;
+
+size_t EncodedSizeOf(std::span<const Operation> steps) {
+  size_t size = 0;
+  for (const Operation& step : steps) size += wire::EncodedSizeMax(step);
+  return size;
+}
+
 }  // namespace
 
 class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
@@ -117,7 +126,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void EncodeAcrossGroups(std::span<const Operation> steps) {
     spread_ = std::make_unique<Spread>();
     const size_t room = Spread::RoomFor(steps);
-    char* end = spread_->steps = bytes_.Make(room + share_.size()) + room;
+    char* end = spread_->steps = bytes_.Make(room + EncodedSizeOf(steps)) + room;
     for (const Operation& step : steps) {
       const char* const key = end + wire::KeyOffsetOf(step);
       end = wire::PutOperation(end, step);
@@ -476,9 +485,10 @@ Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, lease::Origin* origin)
 Writes::~Writes() = default;
 
 size_t Writes::SizeOf(std::span<const Operation> steps) {
-  size_t size = 0;
-  for (const Operation& step : steps) size += wire::EncodedSizeMax(step);
-  return size;
+  size_t group_count = 0;  // At most, beside the first.
+  for (size_t i = 1; i < steps.size(); ++i)
+    group_count += GroupOf(steps[i].key) != GroupOf(steps[i - 1].key) ? 1 : 0;
+  return EncodedSizeOf(steps) + kSizePerGroup * std::min(group_count, kGroupCountMax);
 }
 
 void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
