@@ -57,6 +57,21 @@ def test_a_node_is_drained_though_one_key_is_damaged_in_all(new_cluster):
     promise(cluster.metrics("memory-3")["weir_replica_imports_total"], "the drain does not end")
 
 
+@open_bug("a block that is damaged in every copy fails scans even once its keys are deleted")
+def test_keys_that_are_damaged_in_every_copy_can_be_given_up(new_cluster):
+    cluster = new_cluster
+    load(cluster, memory_args="--scrub-period=1s")
+    cluster.down()
+    for name in NODES:
+        damage(cluster, name, 1500, flip)
+    cluster.up()
+    wait_until(lambda: count_problems(cluster, "every copy is damaged") == len(NODES))
+    cluster.patient().execute_command("DELRANGE", "\0", "")
+    [rows] = cluster.redis().pipeline(transaction=False).execute_command(
+        "RANGE", "", "").execute(raise_on_error=False)
+    promise(rows == [], rows)
+
+
 def overwrite_under_snapshots(cluster, writes):
     """Gives each write a file on every node, and a snapshot. Its first value must be new."""
     cluster.up(compute=1, compute_lanes=1, memory_args="--scrub-period=1s")
