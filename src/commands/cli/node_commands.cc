@@ -94,6 +94,10 @@ absl::Status RunUntilSignal(NodeFlags<Options>& flags,
 
   const node::BackgroundLog log;
   const auto node = start(flags.options);
+  if (absl::IsCancelled(node.status())) {
+    spdlog::info("{}", std::string(node.status().message()));
+    return absl::OkStatus();
+  }
   WEIR_TRY(node.status());
   sd_notify(0, "READY=1");
   int received = 0;

@@ -1,7 +1,6 @@
 #include "control/membership/membership.h"
 
 #include <absl/strings/str_join.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -36,11 +35,15 @@ uint64_t NextStart(uint64_t last) {
 }
 
 // A starting node holds its stop signals back, but has nothing to save before it has joined.
-void SleepOpenToSignals() {
+absl::Status SleepUnlessStopped() {
   const timespec pause{.tv_nsec = 100ms / 1ns};
-  sigset_t none;
-  sigemptyset(&none);
-  ppoll(nullptr, 0, &pause, &none);
+  sigset_t stops;
+  sigemptyset(&stops);
+  sigaddset(&stops, SIGTERM);
+  sigaddset(&stops, SIGINT);
+  return sigtimedwait(&stops, nullptr, &pause) > 0
+             ? absl::CancelledError("stopped before it had joined the cluster")
+             : absl::OkStatus();
 }
 
 }  // namespace
@@ -76,7 +79,7 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
                    FormatDuration(membership->options_.patience),
                    TroubleOf(status) == EtcdTrouble::kFull ? ", and while etcd gets emptier" : "");
     }
-    SleepOpenToSignals();
+    WEIR_TRY(SleepUnlessStopped());
     const uint64_t latest = maintenance ? maintenance->progress() : 0;
     if (std::exchange(progress, latest) != latest) {
       deadline = Now() + membership->options_.patience;
@@ -134,7 +137,7 @@ absl::Status Membership::Refill() {
     }
     WEIR_TRY(Admit(record));
     record->Extend(OwnLineage(*record));
-    record->level = std::max(record->level, options_.stored_level());
+    record->level = std::max({record->level, level(), options_.stored_level()});
     return absl::OkStatus();
   };
   return ChangeRecord(etcd_, refill).status();
@@ -194,17 +197,29 @@ absl::Status Membership::CheckLevel(uint32_t level) const {
 }
 
 // A restored etcd may still have this node's lease, and even the revision that it saw last.
-absl::Status Membership::RestoreLevel() {
-  const uint32_t stored = options_.stored_level();
-  if (stored == kFirstLevel) return absl::OkStatus();
+absl::Status Membership::KeepLevelAndPhase() {
   const auto raise = [&](std::optional<ClusterRecord>& record) {
-    if (!record || record->id != options_.cluster_id || record->level >= stored)
-      return absl::CancelledError();
-    record->level = stored;
+    if (!record || record->id != options_.cluster_id) return absl::NotFoundError("");
+    level_ = std::max({level(), record->level, options_.stored_level()});
+    if (record->level == level()) return absl::CancelledError();
+    record->level = level();
     return absl::OkStatus();
   };
-  const absl::Status status = ChangeRecord(etcd_, raise).status();
-  return absl::IsCancelled(status) ? absl::OkStatus() : status;
+  const absl::Status raised = ChangeRecord(etcd_, raise).status();
+  if (absl::IsNotFound(raised)) return absl::OkStatus();
+  if (!absl::IsCancelled(raised)) WEIR_TRY(raised);
+  if (level() < log::kSecondaryLevel) return absl::OkStatus();
+
+  const absl::StatusOr<Etcd::Entry> hint = etcd_.Get(kPhaseKey);
+  WEIR_TRY(hint.status());
+  ClusterState state;
+  ApplyAll({*hint}, state);
+  if (state.phase.rank() >= phase_.rank()) {
+    phase_ = state.phase;
+    return absl::OkStatus();
+  }
+  const Etcd::Entry known{kPhaseKey, ToValue(phase_)};
+  return etcd_.Commit({&*hint, 1}, {&known, 1}).status();
 }
 
 // A new node at a member's address is most likely that member under a wrong name. Nodes with data
@@ -318,7 +333,7 @@ void Membership::Learn(const ClusterRecord& record) {
     etcd_.known_lineage().SetSelf(participant());
     if (options_.lineage) etcd_.known_lineage().Learn(*options_.lineage);
   }
-  level_ = std::max(record.level, options_.stored_level());
+  level_ = std::max({level(), record.level, options_.stored_level()});
   etcd_.known_lineage().Learn(record.lineage);
   const bool differs = record.ack_disk != options_.ack_disk;
   if (!std::exchange(ack_differs_, differs) && differs) {
@@ -367,7 +382,7 @@ absl::Status Membership::Renew(Duration timeout) {
     }
     campaigned_at_revision_ = renewal->revision;
   }
-  WEIR_TRY(RestoreLevel());
+  WEIR_TRY(KeepLevelAndPhase());
   revision_ = renewal->revision;
   renewal_began_ = began;
   return absl::OkStatus();

@@ -18,6 +18,9 @@ inline constexpr int kRenewalsPerLease = 3;
 // A node's presence in etcd. A thread renews its lease, registers it again if etcd has forgotten
 // it, and puts a compute node up for planner whenever there is none. Nothing waits for that thread.
 //
+// It remembers the cluster's level and the hint of its role, and gives both back to an etcd that
+// has lost them. A recovery that finds no copy of some keys has nothing else to go by.
+//
 // A node that finds a later process under its name gives the name up for good.
 //
 // A node that starts never creates the cluster's record. It waits for `weir init`, or for a running
@@ -48,7 +51,8 @@ class Membership {
     std::function<void()> on_retired = [] {};
   };
 
-  // Blocks, without a limit while etcd answers and lacks the cluster.
+  // Blocks, without a limit while etcd answers and lacks the cluster. Cancelled if SIGTERM or
+  // SIGINT comes meanwhile.
   static absl::StatusOr<std::unique_ptr<Membership>> Join(Options options);
   // Gives up the lease, and with it the planner's office.
   ~Membership();
@@ -56,7 +60,7 @@ class Membership {
   const std::string& cluster_id() const { return options_.cluster_id; }
   // As of joining: whether etcd has ever lost the cluster's record, and with it the --ack.
   bool record_was_lost() const { return record_was_lost_; }
-  // The cluster's, as of the last registration. Thread-safe.
+  // The highest that the cluster was seen to have. Thread-safe.
   uint32_t level() const { return level_; }
   LineageKeeper& lineage_keeper() { return *lineage_keeper_; }
   // See Member::start.
@@ -79,7 +83,7 @@ class Membership {
   Lineage OwnLineage(const ClusterRecord& record) const;
   Participant participant() const;
   absl::Status CheckLevel(uint32_t level) const;
-  absl::Status RestoreLevel();
+  absl::Status KeepLevelAndPhase();
   absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::StatusOr<int64_t> GrantLease();
@@ -108,6 +112,7 @@ class Membership {
   std::atomic<int64_t> revision_ = 1;
   std::atomic<Instant> renewal_began_ = Instant::min();
   std::atomic<uint32_t> level_ = kFirstLevel;
+  log::Phase phase_;  // The latest hint that etcd was seen to have.
   Latch stop_;
   std::thread thread_;
 };

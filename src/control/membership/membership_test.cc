@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <csignal>
 
 #include "control/etcd/mirror.h"
 #include "control/etcd/registry.h"
@@ -148,6 +149,35 @@ TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
   ASSERT_TRUE(Eventually([&] { return State().leases.size() == 2 && State().planner == "c0"; }));
   EXPECT_EQ(State().record->id, memory->cluster_id());
   EXPECT_TRUE(State().record->formed);
+}
+
+TEST_F(MembershipTest, ANodeWithoutDataGivesAWipedEtcdTheLevelAndTheRole) {
+  const auto compute = *Membership::Join(Node("c0"));
+  const log::Phase following =
+      log::Phase{}.Demoted().Then({.kind = log::Phase::Kind::kShown, .primary = "p", .folder = 7});
+  const ClusterRecord upgraded{.id = compute->cluster_id(), .formed = true, .level = kKnownLevel};
+  const Etcd::Entry news[] = {{kClusterKey, ToValue(upgraded)}, {kPhaseKey, ToValue(following)}};
+  ASSERT_TRUE(*etcd.Commit({}, news));
+  const Instant written = Now();
+  ASSERT_TRUE(Eventually([&] { return compute->renewal_began() > written; }));
+
+  server.RestartEmpty();
+  ASSERT_TRUE(Eventually([&] { return State().phase == following; }));
+  EXPECT_EQ(State().record->level, kKnownLevel);
+}
+
+TEST_F(MembershipTest, ANodeThatWaitsForAClusterTakesAStopSignalItself) {
+  server.RestartEmpty();
+  absl::Status joined;
+  std::thread([&] {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    ASSERT_EQ(raise(SIGTERM), 0);
+    joined = Membership::Join(Node("c0")).status();
+  }).join();
+  EXPECT_TRUE(absl::IsCancelled(joined)) << joined;
 }
 
 TEST_F(MembershipTest, AComputeNodeThatRunsThroughAChangeOfAckIsListedAndDoesNotUndoIt) {
