@@ -158,6 +158,12 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
        /*end_lost=*/environment.missed_run,
        [&](const auto& survey) -> absl::Status {
          replay.Finish();
+         // As a witness, it would tell a take-over that it has none.
+         if (node.notes.lost_some()) {
+           return absl::DataLossError(
+               "the journal holds a witness's notes that cannot be decoded; start this node on "
+               "empty folders");
+         }
          WEIR_TRY(SeekApproval(node, stored, survey));
          return node.engine->Tidy();
        }},

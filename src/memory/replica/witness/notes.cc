@@ -88,8 +88,11 @@ void Notes::Free(const std::vector<log::Note>& notes) {
 
 void Notes::Replay(std::string_view bytes) {
   std::vector<log::Note> notes;
-  if (!Decode(bytes, notes)) return;
   const std::lock_guard lock(mutex_);
+  if (!Decode(bytes, notes)) {
+    lost_some_ = true;
+    return;
+  }
   for (const log::Note& note : notes) Raise(note);
 }
 
@@ -101,6 +104,11 @@ void Notes::Repeat(journal::Journal& journal) {
     if (part.size() == wire::TakeNotes::kNoteCountMax) Enqueue(journal, std::exchange(part, {}));
   }
   Enqueue(journal, part);
+}
+
+bool Notes::lost_some() const {
+  const std::lock_guard lock(mutex_);
+  return lost_some_;
 }
 
 std::vector<log::Note> Notes::All() const {

@@ -22,6 +22,8 @@ class Notes {
 
   // Of an entry of EntryKind::kNotes.
   void Replay(std::string_view bytes);
+  // Whether an entry could not be decoded.
+  bool lost_some() const;
   // Enqueues them all anew.
   void Repeat(journal::Journal& journal);
 
@@ -41,6 +43,7 @@ class Notes {
   mutable std::mutex mutex_;  // Taken before the journal's.
   std::map<RangeId, log::Note> notes_;
   std::map<RangeId, Epoch> promises_;
+  bool lost_some_ = false;
 };
 
 }  // namespace weir::replica

@@ -14,7 +14,9 @@ TEST(Notes, AReplayKeepsTheHighestOfEachRange) {
   Notes notes;
   notes.Replay("\2\7\0\0\0\0\0\0\0\3\x10\x09\0\0\0\0\0\0\0\1\x20"sv);
   notes.Replay("\2\7\0\0\0\0\0\0\0\2\x7f\x09\0\0\0\0\0\0\0\1\x21"sv);
+  EXPECT_FALSE(notes.lost_some());
   notes.Replay("\2\7"sv);
+  EXPECT_TRUE(notes.lost_some());
   EXPECT_EQ(notes.All(), (std::vector<log::Note>{{7, 3, 0x10}, {9, 1, 0x21}}));
 }
 
