@@ -14,6 +14,7 @@ import pytest
 
 from cluster import LONG_LEASE
 from patience import Patient
+from test_feed_copies import OLD_NODES, covers, replace_disk, stored_changes, stored_positions
 from test_fencing import ask, connect, frozen
 from waiting import wait_until
 
@@ -43,6 +44,17 @@ def test_a_process_is_ready_only_while_it_can_serve(new_cluster):
     for file in Path(cluster.node("memory-0")["data_dir"]).glob("journal/journal-*"):
         file.unlink(missing_ok=True)
     await_status(["memory-0"], 503)
+
+
+def test_a_node_on_an_empty_disk_is_ready_only_with_the_feeds_log(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, **LONG_LEASE)
+    stored_changes(cluster)
+    first_file = min(stored_positions(cluster, name)[0] for name in OLD_NODES)
+    for name in OLD_NODES:
+        replace_disk(cluster, name)
+        wait_until(lambda: status_of(cluster, name, "/readyz") == 200, pause=0.005)
+        assert covers(stored_positions(cluster, name), *first_file)
 
 
 def test_errors_blame_the_memory_nodes_that_are_away(new_cluster):

@@ -33,7 +33,8 @@ const char* Readiness::Look() const {
     return Has(range.route.range.replicas, self_.name) &&
            !(range.serving && Has(range.caught_up, self_.name));
   });
-  return lags ? "some of its copies have yet to catch up, or their owners do not reach it" : "";
+  if (lags) return "some of its copies have yet to catch up, or their owners do not reach it";
+  return status->repairs_feed ? "the change feed's log has yet to get its copies back" : "";
 }
 
 }  // namespace weir::node

@@ -12,7 +12,8 @@ namespace weir::node {
 
 // Whether a node has taken its place in the cluster since it started, which a rolling restart must
 // wait for. It is reached at its advertised address, and the owner of each range that has a copy on
-// it calls that copy caught up. Once that was so, it stays: others' faults are not this node's.
+// it calls that copy caught up, and the change feed's log has its copies. Once that was so, it
+// stays: others' faults are not this node's.
 //
 // It looks only when it is asked, and in the background, as a memory node's look asks all nodes.
 class Readiness {

@@ -4,6 +4,7 @@
 
 #include "common/base/hash.h"
 #include "control/admin/console.h"
+#include "control/view/closure.h"
 #include "protocol/wire/log_coverage.h"
 
 namespace weir::control {
@@ -246,6 +247,16 @@ std::optional<FeedPlan> FindFeedRepairs(Console& console) {
   logs = ListFeedLogs(console);
   if (!logs.NarrowTo(disks)) return std::nullopt;
   return PlanFeedCopies(logs.AllFiles(), logs);
+}
+
+bool IsFeedRepairHeldUp(const Console& console) {
+  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
+  const auto has_disk = [&](const std::string& node) { return disks.contains(node); };
+  return std::ranges::any_of(console.cluster_view().ranges, [&](const RangeView& view) {
+    const size_t count = std::ranges::count_if(view.route.range.replicas, has_disk);
+    return count < kReplicaCount || view.IsHeldUp() ||
+           WhyClosed(view, console.state(), console.survey());
+  });
 }
 
 size_t CountFeedRepairs(Console& console) {

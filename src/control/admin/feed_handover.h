@@ -75,7 +75,10 @@ struct FeedPlan {
 FeedPlan PlanFeedCopies(const LogExtents& sources, const FeedLogs& logs);
 // What the planner has yet to do. Nothing if that is not known.
 std::optional<FeedPlan> FindFeedRepairs(Console& console);
-// Its copies, or SIZE_MAX.
+// Whether that has to wait for an operator, as some range lacks a node. Otherwise whoever would
+// take a memory node away waits for the repair: the status, the readiness probe, `weir node lost`.
+bool IsFeedRepairHeldUp(const Console& console);
+// The plan's copies, or SIZE_MAX.
 size_t CountFeedRepairs(Console& console);
 
 }  // namespace weir::control

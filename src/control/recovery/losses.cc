@@ -180,17 +180,6 @@ absl::Status CheckNoneIsUnheard(const Console& console) {
   return absl::OkStatus();
 }
 
-// Whether the planner's repair of the feed's log has to wait for an operator.
-bool LacksNodesForACopy(const Console& console) {
-  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
-  const auto has_disk = [&](const std::string& node) { return disks.contains(node); };
-  return std::ranges::any_of(console.cluster_view().ranges, [&](const RangeView& view) {
-    const size_t count = std::ranges::count_if(view.route.range.replicas, has_disk);
-    return count < kReplicaCount || view.IsHeldUp() ||
-           WhyClosed(view, console.state(), console.survey());
-  });
-}
-
 absl::Status AwaitFeedRepair(const Access& access, Console& console, Tell tell) {
   const std::string advice =
       "before another memory node goes, run: " + Command("status --wait", access.local_dir);
@@ -200,7 +189,7 @@ absl::Status AwaitFeedRepair(const Access& access, Console& console, Tell tell) 
     WEIR_TRY(CheckNoneIsUnheard(console));
     const size_t count = CountFeedRepairs(console);
     if (count == 0) return Route{};
-    if (LacksNodesForACopy(console)) {
+    if (IsFeedRepairHeldUp(console)) {
       tell("The change feed's log is copied again only once every range has three copies; " +
            advice);
       return Route{};

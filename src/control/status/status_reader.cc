@@ -75,10 +75,12 @@ std::string CountByNode(const LogExtents& files) {
 }
 
 void AddFeedRepair(Console& console, ClusterStatus& status) {
-  if (!status.complete()) return;
+  const bool is_all_else_well = status.complete();
+  if (!is_all_else_well && (status.locked_out || IsFeedRepairHeldUp(console))) return;
   const std::optional<FeedPlan> plan = FindFeedRepairs(console);
-  if (!plan || !plan->copies.empty()) {
-    status.repairs_feed = true;
+  status.repairs_feed = !plan || !plan->copies.empty();
+  if (!is_all_else_well) return;
+  if (status.repairs_feed) {
     status.problems.push_back(
         {"some of the change feed's log has too few copies, and is being copied",
          "wait for that before you stop a memory node; if it lasts, see that they reach each "
