@@ -87,7 +87,7 @@ We thought of adding a leap to the hint's number, so that no paused process coul
 What is left:
 
 - With no range served and etcd wiped too, or within a planner's look of the cluster becoming a secondary, nothing knows. A range without a copy is then writable until the next point.
-- After the loss of all ranges the numbers go on from the hint's. A process that was paused before that loss, and wakes only after a promotion, may carry its higher phase in. We found this by reading.
+- After the loss of all ranges the numbers go on from the hint's. A process that was paused before that loss, and wakes only after a promotion, may carry its higher phase in. We found this by reading, and a tester then showed it. [Phases now rank by role](secondary-roles.md).
 
 ## The old primary
 

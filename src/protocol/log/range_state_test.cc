@@ -207,11 +207,10 @@ TEST_F(RangeStateTest, APhaseNeedsItsLevelAndGoesToAChildWithoutWhatIsLoaded) {
   using namespace std::string_view_literals;
   Secondary secondary;
   constexpr std::string_view kSample =
-      "\7\2\1p\1p\7\4\x64\1p\7\5\x6e\1\0\7\2\3\1q\x08\6\x50\0\1\1a\1c"sv;
+      "\7\2\1p\1p\7\4\x64\1p\7\5\x6e\1\7\2\3\1q\x08\6\x50\x5a\0\1\1a\1c"sv;
   ASSERT_TRUE(Decode(kSample, secondary));
-  const Phase phase{
-      7, Phase::Kind::kLoading, "p", {"p", 7, 4, 100}, {"p", 7, 5, 110}, 1, false, 7, 2,
-      3, {"q", 8, 6, 80}};
+  const Phase phase{7, Phase::Kind::kLoading, "p", {"p", 7, 4, 100}, {"p", 7, 5, 110}, 1, 7, 2,
+                    3, {"q", 8, 6, 80},       90};
   EXPECT_EQ(secondary, (Secondary{phase, 0, {{"a", "c"}}}));
   EXPECT_FALSE(Append(Kind{24}, secondary));
   ASSERT_TRUE(Append(Kind::kLevel, Level{kSecondaryLevel}));

@@ -10,7 +10,9 @@ Phase Phase::Then(Phase next) const {
       next.read_only() == read_only() && next.primary == primary && next.folder == folder;
   next.term = keeps_role ? term : term + 1;
   next.mended = next.anew == 0 ? mended : std::max(mended + 1, next.anew);
+  if (!read_only()) next.mended = 0;  // So it tells whether anything was loaded since.
   next.promoted = next.read_only() || next.point.empty() ? promoted : next.point;
+  next.expired = expired;
   return next;
 }
 

@@ -56,12 +56,14 @@ struct Phase {
   // If not 0, all keys are loaded, and not only the changes since `point`. That mends the ranges
   // which were spoiled in epochs up to this one: those that its proposer knew of.
   Epoch anew = 0;
-  bool promotes = false;  // The cluster becomes writable at `target`.
-  uint64_t folder = 0;    // The id of the folder that it follows, beside `primary`.
-  uint64_t term = 0;      // Counts the changes of role: of read_only(), `primary` or `folder`.
-  Epoch mended = 0;       // Rises with each load of all keys, to its `anew` at least.
-  BackupPoint promoted;   // The last point at which it was promoted, whatever came after.
-  WEIR_FIELDS(number, kind, primary, point, target, anew, promotes, folder, term, mended, promoted)
+  uint64_t folder = 0;   // The id of the folder that it follows, beside `primary`.
+  uint64_t term = 0;     // Counts the changes of role: of read_only(), `primary` or `folder`.
+  Epoch mended = 0;      // From 0 at a demotion, it rises with each load anew, to `anew` at least.
+  BackupPoint promoted;  // The last point at which it was promoted, whatever came after.
+  // While it follows, all ranges take this for the time. The first range moves it on with each
+  // point: to that point's time, but not past its own clocks, in case the backup's is wrong.
+  UnixMs expired = 0;
+  WEIR_FIELDS(number, kind, primary, point, target, anew, folder, term, mended, promoted, expired)
 
   bool operator==(const Phase&) const = default;
   bool read_only() const { return kind != Kind::kWritable; }
@@ -71,7 +73,7 @@ struct Phase {
   Rank rank() const { return {term, mended, number}; }
   UnixMs AgeAt(UnixMs now) const { return now > point.time ? now - point.time : 0; }
 
-  // `next` as the phase after this one: with its rank and `promoted` filled in.
+  // `next` as the phase after this one: with its rank, `promoted` and `expired` filled in.
   Phase Then(Phase next) const;
   // The only phase that may follow a writable one, so it needs no word from the first range.
   Phase Demoted() const { return Then({.kind = Kind::kShown}); }

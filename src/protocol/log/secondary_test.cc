@@ -67,9 +67,9 @@ TEST(Secondary, NoPhaseFromBeforeARecoveryFollowsTheLoadThatMendsIt) {
 }
 
 TEST(Secondary, ThePointOfAPromotionOutlastsLaterRoles) {
-  const Phase hidden{7, kHidden, "p", At(10)};
+  const Phase hidden{.number = 7, .kind = kHidden, .primary = "p", .point = At(10), .mended = 1};
   const Phase demoted = hidden.Then({.primary = "p", .point = At(10)}).Demoted();
-  EXPECT_TRUE(demoted.point.empty());
+  EXPECT_TRUE(demoted.point.empty() && demoted.mended == 0 && demoted.rank() > hidden.rank());
   EXPECT_EQ(demoted.promoted, At(10));
   EXPECT_EQ(demoted.Then({}).promoted, At(10));
   EXPECT_EQ(demoted.Then({.kind = kShown, .primary = "q"}).promoted, At(10));

@@ -19,7 +19,8 @@ struct EnterPhase {
     Bounds bounds;  // The range's.
     Route route;
     log::Secondary state;
-    WEIR_FIELDS(bounds, route, state)
+    bool shows = false;  // It answers reads.
+    WEIR_FIELDS(bounds, route, state, shows)
   };
 
   std::string_view key;
@@ -36,6 +37,8 @@ struct EnterPhase {
 struct LoadRows {
   static constexpr OwnerCall kType = OwnerCall::kLoadRows;
   static constexpr std::string_view kPhaseIsOver = "the secondary has gone on to another phase";
+  // Also with kInvalid. The pin keeps merges from carrying clears out, so waiting would not help.
+  static constexpr std::string_view kTooManyClears = "the range takes no more range deletes";
   static constexpr size_t kRowsSizeMax = 2 * kMiB;
   // A row with this deadline erases its key.
   static constexpr UnixMs kErased = 1;

@@ -21,6 +21,10 @@ bool HoldsItsPoint(const log::Phase& phase, Epoch spoiled) {
          (phase.kind == Kind::kShown || phase.kind == Kind::kWritable);
 }
 
+bool CanFallBack(const Situation& situation) {
+  return situation.phase.kind == Kind::kLoading && situation.spoiled == 0 && situation.shows_point;
+}
+
 // Numbers run ahead of the time once a clock has, so a higher one proves nothing by itself.
 absl::Status CheckAtLeast(const Situation& situation) {
   const log::BackupPoint& point = situation.phase.point;
@@ -41,6 +45,10 @@ absl::StatusOr<PromotionStep> ChooseWithoutFolder(const Situation& situation) {
   if (phase.follows() && !is_untouched && !situation.flags.as_is) {
     return absl::InvalidArgumentError(
         "name the backup's folder, as it may have later points; if it is lost, give --as-is");
+  }
+  if (CanFallBack(situation)) {
+    WEIR_TRY(CheckAtLeast(situation));
+    return kFallBack;
   }
   if (wants_point && !HoldsItsPoint(phase, situation.spoiled)) {
     if (phase.follows() && !is_untouched)
@@ -95,7 +103,7 @@ absl::Status CheckFollows(const log::Phase& phase, const FolderId& id, const std
 
 absl::StatusOr<PromotionStep> ChoosePromotionStep(const Situation& situation) {
   if (!situation.folder) return ChooseWithoutFolder(situation);
-  const auto& [flags, phase, spoiled, survey, first_goal, old_primary] = situation;
+  const auto& [flags, phase, spoiled, survey, first_goal, old_primary, shows_point] = situation;
   const Survey& folder = *survey;
   const uint64_t point = phase.point.number;
 
@@ -122,6 +130,7 @@ absl::StatusOr<PromotionStep> ChoosePromotionStep(const Situation& situation) {
     if (load && folder.has_later_writes) return RefuseLaterWrites(phase, folder);
   } else if (!HoldsItsPoint(phase, spoiled)) {
     if (load) return kLoad;
+    if (CanFallBack(situation)) return kFallBack;
     return Refusal("the cluster holds no whole point, and the folder has none to give it{}",
                    folder.flaw ? ": " + *folder.flaw : "");
   } else if (load && (point < std::max(first_goal, old_primary.last_point) ||

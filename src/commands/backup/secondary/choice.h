@@ -60,10 +60,12 @@ struct Situation {
   std::optional<Survey> folder;
   uint64_t first_goal = 0;  // The folder's last point when the run began.
   OldPrimary old_primary;
+  bool shows_point = false;  // All ranges answer reads, even if a later point is half loaded.
 };
 
 enum class PromotionStep : uint8_t {
   kLoad,
+  kFallBack,  // From a half-loaded point to the one that is shown.
   kStopOldPrimary,
   kAwaitLastPoint,  // The old primary's.
   kMakeWritable,

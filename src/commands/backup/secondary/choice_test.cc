@@ -221,5 +221,16 @@ TEST(Promotion, WithoutAFolderNeedsAWholePointOrNoLoadAtAll) {
   EXPECT_THAT(RefusalOf({as_is.flags, phase, /*spoiled=*/3}), HasSubstr("no whole point"));
 }
 
+TEST(Promotion, FallsBackFromAHalfLoadedPointOnlyToOneThatIsShown) {
+  Situation situation{.flags = {.as_is = true}, .phase = Showing(1000)};
+  situation.phase.kind = Kind::kLoading;
+  situation.phase.target = At(2000);
+  EXPECT_THAT(RefusalOf(situation), HasSubstr("no whole point"));
+  situation.shows_point = true;
+  EXPECT_EQ(ChoosePromotionStep(situation).value(), kFallBack);
+  situation.flags.at_least = 2000;
+  EXPECT_THAT(RefusalOf(situation), HasSubstr("before --at-least"));
+}
+
 }  // namespace
 }  // namespace weir::backup

@@ -2,13 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include "commands/backup/secondary/point_loader.h"
 #include "commands/backup/stretches.h"
 
 namespace weir::backup {
 
 using log::Phase;
 using Kind = Phase::Kind;
+
+// Falling back reads all keys twice, so a load that is under way gets this long to end.
+constexpr Duration kLoadPatience = 3s;
+constexpr Duration kLoadPause = 10ms;
 
 absl::StatusOr<FolderId> IdOfOthersFolder(const Folder& folder, const Target& target) {
   absl::StatusOr<FolderId> id = folder.ReadId();
@@ -38,6 +41,12 @@ absl::StatusOr<Conductor::Outcome> Conductor::Step(bool may_go_back) {
   }
   if (is_loading) {
     if (phases_.first().HasLoaded(options_.keys)) return Outcome::kAwaitsOthers;
+    if (phase().falls_back() && phases_.shows_point()) {
+      WEIR_TRY(UndoLoad());
+      return Outcome::kMoved;
+    }
+  }
+  if (is_loading && !phase().falls_back()) {
     const absl::StatusOr<const Contents*> contents = points_.ContentsOf(phase());
     if (!absl::IsDataLoss(contents.status())) {
       WEIR_TRY(contents.ok() ? Load(**contents) : contents.status());
@@ -54,7 +63,7 @@ absl::StatusOr<Conductor::Outcome> Conductor::Step(bool may_go_back) {
 
 absl::Status Conductor::Load(const Contents& contents) {
   const Phase loading = phase();
-  const absl::Status loaded = RunJobs(loading, contents);
+  const absl::Status loaded = LoadContents(loading, contents);
   points_.Release();
   WEIR_TRY(worker_pool_.status());
   if (loaded.ok()) return phases_.NoteLoaded(options_.keys);
@@ -64,8 +73,42 @@ absl::Status Conductor::Load(const Contents& contents) {
   return may_pass || phase().rank() != loading.rank() ? absl::OkStatus() : loaded;
 }
 
-// A job's failure must not stop the worker pool.
-absl::Status Conductor::RunJobs(const Phase& loading, const Contents& contents) {
+absl::Status Conductor::FallBack() {
+  if (phase().falls_back()) return UndoLoad();
+  const Phase loading = phase();
+  for (const Instant end = Now() + kLoadPatience; Now() < end;) {
+    WEIR_TRY(worker_pool_.Sleep(kLoadPause));
+    WEIR_TRY(phases_.Refresh());
+    if (phase() != loading || is_changing_over()) return absl::OkStatus();
+  }
+  return phases_.Propose({.kind = Kind::kLoading,
+                          .primary = loading.primary,
+                          .point = loading.point,
+                          .target = loading.point,
+                          .folder = loading.folder});
+}
+
+absl::Status Conductor::UndoLoad() {
+  const Phase undoing = phase();
+  spdlog::info("falling back to the point {}", FormatTime(undoing.point.number));
+  // Each job gets about as many ranges.
+  const size_t step = target_.ranges.size() / target_.ReaderCount(options_.jobs) + 1;
+  std::vector<Bounds> stretches = {options_.keys};
+  for (size_t index = step; index < target_.ranges.size(); index += step) {
+    const std::string& cut = target_.ranges[index].route.range.bounds.start;
+    if (cut == stretches.back().start || !stretches.back().Contains(cut)) continue;
+    stretches.push_back({cut, std::exchange(stretches.back().end, cut)});
+  }
+  const absl::Status undone =
+      RunJobs(undoing, stretches, nullptr,
+              [](PointLoader& loader, const Bounds& keys) { return loader.FallBack(keys); });
+  WEIR_TRY(worker_pool_.status());
+  if (undone.ok()) return phases_.NoteLoaded(options_.keys);
+  WEIR_TRY(phases_.Refresh());
+  return phase() != undoing ? absl::OkStatus() : undone;
+}
+
+absl::Status Conductor::LoadContents(const Phase& loading, const Contents& contents) {
   const std::vector<Bounds> stretches = CutIntoStretches(contents, target_, options_.jobs);
   std::optional<Progress> progress;
   if (loading.anew) {
@@ -74,20 +117,30 @@ absl::Status Conductor::RunJobs(const Phase& loading, const Contents& contents) 
     SplitForStretches(target_, stretches);
     progress.emplace("Loading", contents.rows_size());
   }
+  Progress* const shown = progress ? &*progress : nullptr;
+  WEIR_TRY(RunJobs(loading, stretches, shown, [&](PointLoader& loader, const Bounds& keys) {
+    return loader.Load(contents, keys, shown);
+  }));
+  if (loading.anew) spdlog::info("loaded {}", DescribeRows(progress->keys(), progress->bytes()));
+  return absl::OkStatus();
+}
+
+// A job's failure must not stop the worker pool.
+absl::Status Conductor::RunJobs(const Phase& loading, const std::vector<Bounds>& stretches,
+                                Progress* progress, Job job) {
   while (sessions_.size() < stretches.size())
     sessions_.emplace_back(target_, worker_pool_).LearnRoutes();
   RateLimit limit(loading.anew ? options_.rate.value_or(0) : 0);
   std::vector<absl::Status> results(stretches.size());
-  const auto work = [&](size_t job) {
-    results[job] = PointLoader(target_, worker_pool_, sessions_[job], loading, limit)
-                       .Load(contents, stretches[job], progress ? &*progress : nullptr);
+  const auto work = [&](size_t index) {
+    PointLoader loader(target_, worker_pool_, sessions_[index], loading, limit);
+    results[index] = job(loader, stretches[index]);
     return absl::OkStatus();
   };
   WEIR_TRY(worker_pool_.Run(stretches.size(), work, [&] {
-    if (progress) progress->Show();
+    if (progress != nullptr) progress->Show();
   }));
   for (const absl::Status& result : results) WEIR_TRY(result);
-  if (loading.anew) spdlog::info("loaded {}", DescribeRows(progress->keys(), progress->bytes()));
   return absl::OkStatus();
 }
 

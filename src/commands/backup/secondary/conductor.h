@@ -2,6 +2,7 @@
 
 #include "commands/backup/backup.h"
 #include "commands/backup/secondary/phases.h"
+#include "commands/backup/secondary/point_loader.h"
 #include "commands/backup/secondary/points_to_load.h"
 
 namespace weir::backup {
@@ -31,10 +32,17 @@ class Conductor {
   // Only if it `may_go_back` does it replace a half-loaded point that it lacks files for by an
   // earlier one. Two processes that both did so could undo each other's work for ever.
   absl::StatusOr<Outcome> Step(bool may_go_back);
+  // Undoes a half-loaded point, unless another process ends that load soon. It needs no folder, but
+  // phases().shows_point().
+  absl::Status FallBack();
 
  private:
   absl::Status Load(const Contents& contents);
-  absl::Status RunJobs(const log::Phase& loading, const Contents& contents);
+  absl::Status LoadContents(const log::Phase& loading, const Contents& contents);
+  absl::Status UndoLoad();
+  using Job = absl::FunctionRef<absl::Status(PointLoader&, const Bounds&)>;
+  absl::Status RunJobs(const log::Phase& loading, const std::vector<Bounds>& stretches,
+                       Progress* progress, Job job);
 
   const Target& target_;
   const Options& options_;

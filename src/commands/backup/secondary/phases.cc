@@ -121,12 +121,14 @@ absl::Status Phases::AskFirst(const wire::EnterPhase& request) {
 absl::StatusOr<log::Phase> Phases::Spread() {
   log::Phase latest = phase();
   spoiled_ = 0;
+  shows_point_ = true;
   client::Sweep<wire::EnterPhase> sweep(
       session_.reads(), [&] { session_.Finish(sweep.status()); },
       [&](const Bounds& keys, const wire::EnterPhase::Reply& reply) {
         session_.reads().locator().Confirm(keys.start, reply.route);
         if (reply.state.phase.rank() > latest.rank()) latest = reply.state.phase;
         spoiled_ = std::max(spoiled_, reply.state.spoiled);
+        shows_point_ = shows_point_ && reply.shows;
       });
   WEIR_TRY(session_.Insist("reach all ranges", [&] {
     sweep.Reset();

@@ -33,6 +33,8 @@ class Phases {
   // The highest of any range, when the phase was carried to it.
   Epoch spoiled() const { return phase().follows() ? spoiled_ : 0; }
   bool is_spoiled() const { return spoiled() != 0; }
+  // Whether all ranges answered reads then. Only such a cluster can fall back.
+  bool shows_point() const { return shows_point_; }
   Session& session() { return session_; }
 
  private:
@@ -48,6 +50,7 @@ class Phases {
   log::Secondary first_;
   std::optional<log::Phase::Rank> spread_;  // All ranges have entered it.
   Epoch spoiled_ = 0;
+  bool shows_point_ = false;
 };
 
 }  // namespace weir::backup

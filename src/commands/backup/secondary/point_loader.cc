@@ -89,12 +89,35 @@ absl::Status PointLoader::Load(const Contents& contents, const Bounds& stretch,
     progress->Count(found->size(), merger.page_size());
     progress->Advance(merger.read_size());
   }
+  return Finish();
+}
+
+// Reads go on showing the point, while ReadLoaded() gives what has become of it.
+absl::Status PointLoader::FallBack(const Bounds& keys) {
+  session_.Refresh();
+  clears_ = false;
+  Bounds rest = keys;
+  WEIR_TRY(session_.Read(keys, /*snapshot=*/0, [&](std::string_view /*bytes*/, Rows rows) {
+    const Bounds page{rest.start, std::string(rows.back().key) + '\0'};
+    rest.start = page.end;
+    return Replace(page, rows);
+  }));
+  if (!rest.empty()) WEIR_TRY(Replace(rest, {}));
+  return Finish();
+}
+
+absl::Status PointLoader::Finish() {
+  ClosePiece();
+  WEIR_TRY(Drain(0));
+  std::ranges::sort(uncleared_, {}, &Bounds::start);
+  for (const Bounds& keys : std::exchange(uncleared_, {})) WEIR_TRY(Replace(keys, {}));
   ClosePiece();
   return Drain(0);
 }
 
 absl::Status PointLoader::Replace(const Bounds& keys, Rows rows) {
-  if (std::ranges::all_of(rows, [](const auto& row) { return row.deadline == kDeleted; })) {
+  if (clears_ &&
+      std::ranges::all_of(rows, [](const auto& row) { return row.deadline == kDeleted; })) {
     Queue({keys});
     return Drain(window_);
   }
@@ -165,6 +188,10 @@ void PointLoader::Send(Piece piece) {
 }
 
 void PointLoader::OnAnswer(Piece piece, const rpc::Result<Route>& result) {
+  if (result.code == rpc::Code::kInvalid && result.detail == wire::LoadRows::kTooManyClears) {
+    clears_ = false;
+    return uncleared_.push_back(std::move(piece.interval));
+  }
   if (!result.ok()) {
     const Status status = client::ToStatus(result.code, result.detail);
     code_ = status.code;

@@ -22,6 +22,8 @@ class PointLoader {
 
   // Returns once all has committed. `progress` may be null.
   absl::Status Load(const Contents& contents, const Bounds& stretch, Progress* progress);
+  // The same for a phase that falls back, which needs no files.
+  absl::Status FallBack(const Bounds& keys);
 
  private:
   using Rows = std::span<const wire::StoredRow>;
@@ -31,6 +33,7 @@ class PointLoader {
     std::string rows;  // Without any, the interval is cleared.
   };
 
+  absl::Status Finish();
   absl::Status Replace(const Bounds& keys, Rows rows);
   absl::Status Add(const wire::StoredRow& row);
   void ClosePiece();
@@ -53,6 +56,9 @@ class PointLoader {
   size_t unsent_size_ = 0;
   size_t sent_size_ = 0;
   size_t window_;
+  // Once a range has refused a clear, intervals are read, and their keys are erased one by one.
+  bool clears_ = true;
+  std::vector<Bounds> uncleared_;
   // Of a call that failed, until the rest have been answered.
   Status::Code code_ = Status::Code::kOk;
   std::string message_;

@@ -40,6 +40,9 @@ class Promotion {
         case PromotionStep::kLoad:
           WEIR_TRY(Load());
           break;
+        case PromotionStep::kFallBack:
+          WEIR_TRY(conductor_.FallBack());
+          break;
         case PromotionStep::kStopOldPrimary:
           WEIR_TRY(StopOldPrimary());
           break;
@@ -73,6 +76,7 @@ class Promotion {
     WEIR_TRY(worker_pool_.status());
     situation_.phase = phase();
     situation_.spoiled = conductor_.phases().spoiled();
+    situation_.shows_point = conductor_.phases().shows_point();
     if (!has_folder()) return absl::OkStatus();
     absl::StatusOr<Survey> survey =
         conductor_.points().TakeSurvey(phase(), situation_.spoiled, situation_.flags.at_least);

@@ -7,11 +7,10 @@ namespace {
 constexpr UnixMs kWidthUsual = 2;
 constexpr Duration kDelayPeriod = 3ms;
 
-// A secondary's keys expire as they had by the point that it shows.
-std::optional<TimeSpan> UpToPoint(std::optional<TimeSpan> span, const log::Secondary& secondary) {
+// A secondary's time stands still between its points, and is the same in all ranges.
+std::optional<TimeSpan> InPhase(std::optional<TimeSpan> span, const log::Secondary& secondary) {
   if (!span || !secondary.follows()) return span;
-  const UnixMs point = secondary.phase.point.time;
-  return TimeSpan{std::min(span->earliest, point), std::min(span->latest, point)};
+  return TimeSpan{secondary.phase.expired, secondary.phase.expired};
 }
 
 }  // namespace
@@ -31,8 +30,12 @@ void ReplicaClocks::AskSince(Moment moment) {
 }
 
 std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) {
+  return InPhase(TrueTimeSince(moment), log_.state().secondary);
+}
+
+std::optional<TimeSpan> ReplicaClocks::TrueTimeSince(Moment moment) {
   const std::tuple when(moment, lane_.loop.now(), lane_.clocks.answer_count());
-  if (last_vote_.when != when) last_vote_ = {when, UpToPoint(Vote(moment), log_.state().secondary)};
+  if (last_vote_.when != when) last_vote_ = {when, Vote(moment)};
   return last_vote_.span;
 }
 
@@ -59,7 +62,7 @@ std::optional<TimeSpan> ReplicaClocks::Guess() const {
   ForEachClock([&](NodeClock& clock, size_t votes) {
     if (const std::optional<ClockReading> reading = clock.Guess()) vote.Add(*reading, votes);
   });
-  return UpToPoint(vote.Result(), log_.state().secondary);
+  return InPhase(vote.Result(), log_.state().secondary);
 }
 
 void ReplicaClocks::Await(Moment moment, Waiter waiter) {

@@ -20,6 +20,8 @@ class ReplicaClocks {
   // The span has begun by now, and had not ended at that moment. Nothing until a quorum has
   // answered, and for a while longer if it disagrees.
   std::optional<TimeSpan> Since(Moment moment);
+  // The same, but on a secondary it is what the clocks say, and not the time of its phase.
+  std::optional<TimeSpan> TrueTimeSince(Moment moment);
   // Gets what Since() gives; nothing if that took too long. It never runs at once.
   using Waiter = absl::AnyInvocable<void(std::optional<TimeSpan>)>;
   void Await(Moment moment, Waiter waiter);

@@ -41,7 +41,8 @@ class RangeFeed {
 
   const log::FeedState& state() const { return log_.state().feed; }
   bool may_log() const {
-    return log_.serving() && log_.state().sealed == 0 && log_.quorum_keeps_up();
+    return log_.serving() && log_.state().sealed == 0 && log_.quorum_keeps_up() &&
+           !log_.state().secondary.follows();
   }
   // False if that needs a record, and none can be logged now.
   bool KeepFor(Duration time);

@@ -1,6 +1,7 @@
 #include "compute/owner/secondary/secondary_range.h"
 
 #include "common/base/counter.h"
+#include "compute/owner/secondary/shown.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::owner {
@@ -33,8 +34,24 @@ std::optional<std::vector<log::Mutation>> MutationsIn(std::string_view rows, con
 
 }  // namespace
 
-// A take-over may cut the log between any two of these records, so each call adds what is missing.
 void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
+  if (!request.after || request.phase.kind != Kind::kHidden) return Enter(to, request);
+  wire::EnterPhase proposal = request;
+  proposal.key = {};
+  const Moment moment = lane_.clocks.Now();
+  time_.clocks().Await(
+      moment, lifetime_.Guard([this, to, moment, proposal](std::optional<TimeSpan> now) mutable {
+        if (now) now = time_.clocks().TrueTimeSince(moment);
+        if (!now || !log_.serving())
+          return lane_.server.Fail(to, Code::kRetry, "the range has no quorum");
+        log::Phase& phase = proposal.phase;
+        phase.expired = std::max(phase.expired, std::min(phase.point.time, now->earliest));
+        Enter(to, proposal);
+      }));
+}
+
+// A take-over may cut the log between any two of these records, so each call adds what is missing.
+void SecondaryRange::Enter(rpc::ReplyTo to, const wire::EnterPhase& request) {
   const log::RangeState& state = log_.state();
   log::Secondary next = state.secondary;
   if (!request.after || *request.after == next.phase.rank())
@@ -53,27 +70,33 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
   if (changes && !log_.quorum_keeps_up())
     return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
 
+  // Rows are loaded in no order, so a reader of the feed would see halves of transactions.
+  if (next.phase.kind == Kind::kLoading && state.feed.stream() != 0)
+    log_.Append(log::Kind::kFeed, log::Feed{});
+
   // A range that was joined to this one had yet to enter the phase, so nothing is loaded so far.
   const log::Pin* pin = state.FindPin(log::kShownPin);
   const bool is_whole = state.secondary.phase.kind == Kind::kShown
                             ? state.secondary.spoiled == 0 && !next.phase.point.empty() &&
                                   next.phase.point == state.secondary.phase.point
                             : pin != nullptr && pin->bounds != state.range.bounds;
-  if (next.phase.kind == Kind::kLoading && is_whole) Pin();
+  if (next.phase.kind == Kind::kLoading && next.spoiled == 0 && is_whole) Pin();
   if (changes) {
     const bool is_new = next.phase != state.secondary.phase;
     log_.Append(log::Kind::kPhase, next);
     if (is_new) writes_.keys().OnPhase(log_.appended());
   }
-  if (next.phase.kind != Kind::kLoading && state.FindPin(log::kShownPin) != nullptr)
+  if ((next.phase.kind != Kind::kLoading || next.spoiled != 0) &&
+      state.FindPin(log::kShownPin) != nullptr)
     log_.Append(log::Kind::kUnpin, log::Unpin{log::kShownPin});
 
   // Keys expire here while the range is hidden, and so at one time in all ranges.
   const bool expires = next.phase.kind == Kind::kHidden && state.deadline_max != 0;
   time_.ReachAndCommit(
-      expires ? next.phase.point.time : 0,
+      expires ? next.phase.expired : 0,
       lifetime_.Guard([this, to,
-                       reply = wire::EnterPhase::Reply{state.range.bounds, route(), next}](
+                       reply = wire::EnterPhase::Reply{state.range.bounds, route(), next,
+                                                       ShownPosition(log_) != kHidden}](
                           bool committed) {
         if (!committed) return lane_.server.Fail(to, Code::kRetry, "the range has no quorum");
         log_.AfterRound(log_.NextRound(), [&server = lane_.server, to, reply](bool ours) {
@@ -94,8 +117,10 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::LoadRows& request) {
   const size_t size = log::Record::kHeaderSize + kKiB + request.rows.size() * 3 / 2 +
                       request.interval.start.size() + request.interval.end.size();
   Admission& admission = writes_.admission();
+  // Falling back ends the pin, which may be what has filled the disks.
+  const bool frees = request.rows.empty() || log_.state().secondary.phase.falls_back();
   const Admission::Applicant applicant{
-      .need = {size, request.rows.empty() ? wire::Priority::kErase : wire::Priority::kPut}};
+      .need = {size, frees ? wire::Priority::kErase : wire::Priority::kPut}};
   if (admission.Passes(applicant)) return Log(to, request);
   if (lane_.waiting_bytes >= lane_.options.shares.waiting_writes)
     return lane_.server.Fail(to, Code::kBusy, WordsOf(Refusal::kQueue));
@@ -113,7 +138,11 @@ bool SecondaryRange::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::LoadRows& r
   const log::RangeState& state = log_.state();
   const log::Phase& phase = state.secondary.phase;
   if (phase.rank() != request.phase || phase.kind != Kind::kLoading) {
-    lane_.server.Fail(to, Code::kInvalid, wire::LoadRows::kPhaseIsOver);
+    // A later owner may have entered it.
+    log_.AfterRound(log_.NextRound(), [&server = lane_.server, to](bool ours) {
+      ours ? server.Fail(to, Code::kInvalid, wire::LoadRows::kPhaseIsOver)
+           : server.Fail(to, Code::kRetry, "ownership is in doubt");
+    });
   } else if (!state.range.bounds.Contains(request.interval.start)) {
     lane_.server.Fail(to, Code::kRetry, "the range was split");
   } else {
@@ -127,7 +156,7 @@ void SecondaryRange::Log(rpc::ReplyTo to, const wire::LoadRows& request) {
   const Bounds keys = request.interval.Intersect(log_.range().bounds);
   if (request.rows.empty()) {
     if (!clear_limit_.Admits(log_))
-      return lane_.server.Fail(to, Code::kBusy, WordsOf(Refusal::kClears));
+      return lane_.server.Fail(to, Code::kInvalid, wire::LoadRows::kTooManyClears);
     log_.Append(log::Kind::kClear, log::Clear{{}, keys});
   } else if (const auto mutations = MutationsIn(request.rows, keys)) {
     log_.AppendEntry({.write = {.mutation_count = static_cast<uint32_t>(mutations->size())}},

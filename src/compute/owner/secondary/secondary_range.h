@@ -18,6 +18,7 @@ class SecondaryRange {
 
  private:
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
+  void Enter(rpc::ReplyTo to, const wire::EnterPhase& request);
   void Pin();
   bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::LoadRows& request);
   void Log(rpc::ReplyTo to, const wire::LoadRows& request);

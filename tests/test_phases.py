@@ -1,0 +1,95 @@
+"""What the ranges of a secondary or demoted cluster do, whichever command leads them."""
+
+import contextlib
+import time
+
+import pytest
+import redis
+
+from admin import differences, everything, write
+from continuous import Backup, time_after
+from test_backup import refusal, total
+from test_last_copies import split_over_six_nodes
+from test_secondary import Following, assert_read_only, following_of, primary, shown_point
+from test_wrong_clocks import ahead
+from waiting import wait_until
+
+__all__ = ["primary"]
+
+pytestmark = pytest.mark.long_lease
+
+
+def test_a_point_stays_whole_behind_a_load_that_is_then_given_up(primary, cluster, tmp_path):
+    secondary, client, reader = cluster, primary.patient(), cluster.patient()
+    rows = {key: b"shown" for key in (b"a/changed", b"a/deleted", b"b/1", b"b/2", b"c", b"z")}
+    write(client, rows)
+    client.pexpire("c", 3_600_000)
+    secondary.run("split", "b/2")
+    backup = Backup(primary, tmp_path / "backup")
+
+    def record():
+        """The points lie three hours ahead, which must end no key."""
+        with skew:
+            backup.start()
+        stack.callback(backup.kill)
+
+    skew = ahead(tmp_path)
+    with contextlib.ExitStack() as stack:
+        record()
+        with following_of(backup, secondary):
+            wait_until(lambda: shown_point(secondary))
+            client.set("brief", "shown", px=5000)
+            deadline = client.pexpiretime("brief")
+            assert backup.stop() == 0
+            last = time_after("up to", backup.log.read_text())
+            wait_until(lambda: shown_point(secondary) >= last)
+        write(client, {b"a/changed": b"later", b"a/new": b"later"})
+        client.delete("a/deleted")
+        client.execute_command("DELRANGE", "b/", "b0")
+        loaded = total(secondary, "weir_secondary_rows_total")
+        record()
+        # Nothing loads the other keys.
+        with Following(secondary, backup.folder, "--end=m"):
+            wait_until(lambda: total(secondary, "weir_secondary_rows_total") >= loaded + 3)
+
+    wait_until(lambda: time.time() * 1000 > deadline + 100)
+    assert (reader.pttl("brief") == -2) == (reader.get("brief") is None)
+
+    assert "falling back" in secondary.run("promote", "--as-is").stderr
+    assert not differences(everything(reader), rows)
+
+
+def test_a_load_takes_any_number_of_range_deletes_and_ends_the_feed(primary, cluster, tmp_path):
+    secondary, client, reader = cluster, primary.patient(), cluster.patient()
+    hashes = [b"rider/%04d/" % number for number in range(4000)]
+    write(client, {start + b"name": b"x" for start in hashes} | {b"stays": b"1"})
+    cursor = reader.execute_command("FEED", "OPEN", "", "")
+    backup = Backup(primary, tmp_path / "backup")
+    with backup.running():
+        backup.next_point()
+    with Following(secondary, backup.folder):
+        wait_until(lambda: shown_point(secondary) >= time_after("up to", backup.log.read_text()))
+        # They all fall into one point.
+        for start in hashes:
+            client.execute_command("DELRANGE", start, start + b"~")
+        with backup.running():
+            wait_until(lambda: everything(reader) == {b"stays": b"1"}, timeout=120, pause=0.5)
+    secondary.run("promote", "--as-is")
+    with pytest.raises(redis.ResponseError, match="EXPIRED"):
+        reader.execute_command("FEED", "READ", cursor)
+
+
+def test_a_demotion_reaches_the_other_ranges_while_the_first_is_out_of_service(new_cluster):
+    cluster = new_cluster
+    lower, _ = split_over_six_nodes(cluster)
+    for name in lower[:2]:
+        cluster.kill(name)
+    said = refusal(cluster.run("demote", "--patience=1s", check=False))
+    assert 'to "m" may still take writes' in said
+    assert_read_only(cluster.patient(), "z")
+    for name in lower[:2]:
+        cluster.start(name)
+    cluster.run("demote")
+    assert_read_only(cluster.patient(), "a")
+    cluster.run("promote")
+    assert cluster.patient().set("a", 1) and cluster.patient().set("z", 1)
