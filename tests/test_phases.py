@@ -54,6 +54,11 @@ def test_a_point_stays_whole_behind_a_load_that_is_then_given_up(primary, cluste
 
     wait_until(lambda: time.time() * 1000 > deadline + 100)
     assert (reader.pttl("brief") == -2) == (reader.get("brief") is None)
+    # More than a range remembers of closed snapshots.
+    for _ in range(300):
+        snapshot = reader.execute_command("SNAPSHOT", "OPEN", "", "")
+        assert reader.execute_command("RANGE", "a/c", "a/d", "AT", snapshot)[1] == b"shown"
+        reader.execute_command("SNAPSHOT", "CLOSE", snapshot)
 
     assert "falling back" in secondary.run("promote", "--as-is").stderr
     assert not differences(everything(reader), rows)

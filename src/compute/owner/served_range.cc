@@ -310,10 +310,11 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
   const log::Pin* pin = log_.state().FindPin(request.snapshot);
   if (!Covers(pin, request.interval.Intersect(log_.range().bounds))) {
     if (RefuseIfForeign(to, request.at)) return;
-    if (pin != nullptr || request.at == wire::kLatest ||
-        (request.at.position < log_.floor().highest() &&
-         request.at.position != PinnedPosition(log_)) ||
-        log_.floor().ended_pins().MayHaveEnded(request.snapshot, request.at)) {
+    // A secondary that loads has no later position to offer, so this one never grows too old.
+    const bool is_shown = request.at.position != 0 && request.at.position == PinnedPosition(log_);
+    const wire::Stamp age{request.at.epoch, is_shown ? log_.commit() : request.at.position};
+    if (pin != nullptr || request.at == wire::kLatest || age.position < log_.floor().highest() ||
+        log_.floor().ended_pins().MayHaveEnded(request.snapshot, age)) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
     // This lane may just have been deposed.
@@ -321,7 +322,8 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
     if (!log_.quorum_keeps_up()) {
       return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full");
     }
-    if (request.needs_log && log_.state().feed.StreamAt(request.at.position) == 0) {
+    if (request.needs_log && !log_.state().secondary.follows() &&
+        log_.state().feed.StreamAt(request.at.position) == 0) {
       feed_.PrepareForSnapshot();
       return lane_.server.Fail(to, Code::kExpired, "the log was not kept from that position on");
     }
