@@ -23,6 +23,7 @@ bool Secondary::HasLoaded(const Bounds& keys) const {
 
 void Secondary::Enter(const Phase& next, Epoch epoch) {
   if (next.rank() <= phase.rank()) return;
+  if (!phase.read_only()) spoiled = 0;  // What a primary holds is its state, recovered or not.
   if (next.follows() && next.number != phase.number + 1) spoiled = epoch;
   if (spoiled <= next.anew) spoiled = 0;
   phase = next;

@@ -41,6 +41,13 @@ TEST(Secondary, OnlyALoadThatWasProposedAfterARecoveryMendsIt) {
   }
 }
 
+TEST(Secondary, ARecoveredPrimaryIsNotSpoiledOnceItIsDemoted) {
+  const Phase writable = Phase{}.Demoted().Then({});
+  Secondary state = Secondary{writable}.RecoveredIn(40);
+  state.Enter(writable.Demoted(), 40);
+  EXPECT_EQ(state.spoiled, 0);
+}
+
 TEST(Secondary, NoNumberOfAnEarlierRoleTakesAPromotedRangeBack) {
   const Phase following = Phase{}.Demoted().Then({.kind = kShown, .primary = "p"});
   const Phase promoted = following.Then({.primary = "p", .point = At(10)});

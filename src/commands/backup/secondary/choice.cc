@@ -127,6 +127,13 @@ absl::StatusOr<PromotionStep> ChoosePromotionStep(const Situation& situation) {
   // caught up with the start of this run. Points without writes need no load.
   const std::optional<Load> load = ChooseLoad(phase, spoiled, folder.offer);
   if (was_promoted) {
+    if (spoiled != 0) {
+      return Refusal(
+          "the cluster is writable, but a recovery has reopened keys that may lack their values. "
+          "To load them again, and give up all that it has taken since, run `weir demote "
+          "--to-follow {}` and then this again",
+          ShellWord(folder.path));
+    }
     if (load && folder.has_later_writes) return RefuseLaterWrites(phase, folder);
   } else if (!HoldsItsPoint(phase, spoiled)) {
     if (load) return kLoad;

@@ -221,6 +221,16 @@ TEST(Promotion, WithoutAFolderNeedsAWholePointOrNoLoadAtAll) {
   EXPECT_THAT(RefusalOf({as_is.flags, phase, /*spoiled=*/3}), HasSubstr("no whole point"));
 }
 
+TEST(Promotion, IsNoSuccessOnceARecoveryHasReopenedKeys) {
+  Situation situation{.phase = Showing(1000),
+                      .folder = Survey{.id = kId, .reached = 1000},
+                      .old_primary = {State::kStopped}};
+  situation.phase.kind = Kind::kWritable;
+  EXPECT_EQ(ChoosePromotionStep(situation).value(), kSucceed);
+  situation.spoiled = 3;
+  EXPECT_THAT(RefusalOf(situation), HasSubstr("a recovery has reopened keys"));
+}
+
 TEST(Promotion, FallsBackFromAHalfLoadedPointOnlyToOneThatIsShown) {
   Situation situation{.flags = {.as_is = true}, .phase = Showing(1000)};
   situation.phase.kind = Kind::kLoading;

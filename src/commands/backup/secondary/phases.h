@@ -17,6 +17,11 @@ class Phases {
 
   // Each of these returns once all ranges have entered the present phase, or a later one.
   absl::Status Refresh() { return Enter({}); }
+  // The same, but it asks all ranges even if they have entered that phase before.
+  absl::Status Resurvey() {
+    spread_.reset();
+    return Refresh();
+  }
   // It comes next, unless another was quicker.
   absl::Status Propose(log::Phase next);
   // Makes the cluster read-only, and binds it to that primary and folder unless the first is empty.
@@ -30,8 +35,8 @@ class Phases {
 
   const log::Phase& phase() const { return first_.phase; }
   const log::Secondary& first() const { return first_; }
-  // The highest of any range, when the phase was carried to it.
-  Epoch spoiled() const { return phase().follows() ? spoiled_ : 0; }
+  // The highest of any range, when it was last asked. It counts from a promotion on too.
+  Epoch spoiled() const { return phase().follows() || !phase().point.empty() ? spoiled_ : 0; }
   bool is_spoiled() const { return spoiled() != 0; }
   // Whether all ranges answered reads then. Only such a cluster can fall back.
   bool shows_point() const { return shows_point_; }

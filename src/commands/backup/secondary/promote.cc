@@ -51,7 +51,9 @@ class Promotion {
           break;
         case PromotionStep::kMakeWritable:
           WEIR_TRY(MakeWritable());
-          if (phase().read_only() || phase().point != situation_.phase.point) break;
+          if (phase().read_only() || phase().point != situation_.phase.point ||
+              conductor_.phases().is_spoiled())
+            break;
           [[fallthrough]];
         case PromotionStep::kSucceed:
           return Report();
@@ -71,7 +73,7 @@ class Promotion {
   }
 
   absl::Status Look() {
-    WEIR_TRY(conductor_.phases().Refresh());
+    WEIR_TRY(conductor_.phases().Resurvey());
     while (conductor_.is_changing_over()) WEIR_TRY(conductor_.Step(/*may_go_back=*/true).status());
     WEIR_TRY(worker_pool_.status());
     situation_.phase = phase();
