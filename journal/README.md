@@ -59,6 +59,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Continuous backup](continuous-backup.md)
 - [A secondary cluster](secondary-cluster.md)
 - [One check for a promotion](one-check-for-a-promotion.md)
+- [Keeping a secondary's role, time and point](secondary-roles.md)
 - [Readiness, and times in the feed](readiness-and-times.md)
 - [A steady time that outlasts a restart](steady-time.md)
 - [A time to live without a round trip](presumed-lives.md)
@@ -169,6 +170,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [What flushes and sweeps cost in a steady state](flushes-and-sweeps-in-steady-state.md)
 - [What bounds the peak on one machine](peak-on-one-machine.md)
 - [Why a cluster on one machine falls behind](falling-behind.md)
+- [What the fixes of 0.6.0 cost](cost-of-the-fixes-in-0.6.md)
 
 ## Running a cluster
 
@@ -180,6 +182,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Users](users.md)
 - [One .deb, an archive, and a shared client](packaging.md)
 - [Upgrading without a stop](rolling-upgrades.md)
+- [Each release's formats are on record](records-of-releases.md)
 - [The stored formats of 0.2](formats-of-0.2.md)
 - [The wire of 0.2](wire-of-0.2.md)
 - [A password that its hash does not give away](passwords.md)

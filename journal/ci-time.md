@@ -186,3 +186,20 @@ CI had grown to about 50 minutes again. Under TSan the process tests took 26,500
 - **`test_crashes` once took 18 of its 20 minutes under ASan,** on four cores that its nodes filled. The recorded tests now get six there, as under TSan.
 
 Nothing else was done about the length. By estimate, compiling the tests without optimization would save two minutes.
+
+## Caches, and cores for the batch work
+
+**The problem.** A whole run took 55 minutes, and what failed for certain showed last: GCC came third and lint after it. Idle priority did not protect the tests, since Linux shares a core out by session first, and it starved the builds: ASan's took 23 minutes behind TSan's tests.
+
+| Change | Why |
+| --- | --- |
+| ccache in every build, keyed by paths relative to the checkout | A rehearsal and the run after it are different clones of the same files. |
+| `scripts/tidy.py` remembers each pass under a hash of the program, its settings, the command and every included file | `clang-scan-deps` lists those files in seconds. Only passes are kept. |
+| No precompiled headers | They hold absolute paths, so they defeat the cache. A cold build pays for that: three files took 5.9, 6.1 and 12.8 s without and 4.2, 4.1 and 6.8 s with them, the last also unoptimized. |
+| Lint and the GCC build come first | A certain failure shows within minutes. |
+| The sanitizer builds, the simulator and the models take cores from the tests' pool | No batch shares a core with a test. |
+
+**A wrong first try** (cae6ff4b) started both sanitizer builds, the simulator and the models at once, with three, three, one and one eighth of the cores. That left none for the release build's tests, which are the cheapest signal. The simulator and the models now wait for the builds.
+
+**Not done.** Stopping the run at a failure of lint would hide the tests' failures until the next run. The long lease is not the default for tests without faults: a conservative reading of the tests' source found only 50 such tests, and those of the benchmark, the examples and a few others got the mark by hand.
+The other kinds of false failure, such as set-ups that wait for the planner's luck, are untouched.
