@@ -12,16 +12,19 @@ from test_damage import NODES
 from waiting import wait_until
 
 
-def test_a_restore_loads_again_what_a_recovery_has_dropped(new_cluster, tmp_path):
+@pytest.mark.parametrize("is_blind", [False, True], ids=["told", "without any report"])
+def test_a_restore_loads_again_what_a_recovery_has_dropped(new_cluster, tmp_path, is_blind):
     def is_reopened():
         cluster.run("recover", "--accept-loss", "--no-unlisted-nodes", check=False)
         return cluster.status()["healthy"]
 
     cluster, dump, rows = new_cluster, tmp_path / "dump", filler(3)
-    cluster.up(compute=1)
+    cluster.up(compute=1, tls=is_blind)
     write(cluster.redis(), rows)
     cluster.run("dump", dump)
     flags = ["--rate=3MB", "--jobs=1", "--patience=10min"]
+    if is_blind:
+        flags.append(f"--password-file={cluster.tls / 'password'}")
     with running(emptied(cluster), "restore", dump, *flags) as restore:
         wait_until(lambda: cluster.patient().exists(sorted(rows)[len(rows) // 3]))
         restore.send_signal(signal.SIGSTOP)
@@ -33,6 +36,8 @@ def test_a_restore_loads_again_what_a_recovery_has_dropped(new_cluster, tmp_path
         for name in NODES:
             cluster.start(name)
         wait_until(is_reopened, timeout=120)
+        if is_blind:
+            cluster.kill("etcd-0")
         restore.send_signal(signal.SIGCONT)
         code, errors = outcome(restore)
     assert code == 0, errors

@@ -23,6 +23,15 @@ absl::Status CheckEmpty(const Target& target, const Bounds& keys, WorkerPool& wo
   });
 }
 
+bool AreAllServed(const Bounds& keys, std::span<const control::RangeStatus> ranges) {
+  std::vector<Bounds> served;
+  for (const control::RangeStatus& range : ranges) {
+    if (range.serving) log::Unite(served, range.route.range.bounds);
+  }
+  return std::ranges::any_of(served,
+                             [&](const Bounds& one) { return one.Intersect(keys) == keys; });
+}
+
 // A join to a range that was reopened earlier looks the same.
 bool MayHaveRecovered(const Bounds& keys, std::span<const control::RangeStatus> before,
                       std::span<const control::RangeStatus> after) {
@@ -62,16 +71,26 @@ class Restorer {
     return RunStage("Restoring", &Restorer::LoadStretch);
   }
 
-  // A recovery may drop rows that were acknowledged, so after one the cluster is compared anew.
+  // A recovery may drop rows that were acknowledged. Only the owners can say that there was none,
+  // so without their word the cluster is compared anew, until nothing is missing.
   absl::Status LoadThroughRecoveries(control::StatusReader& reader) {
+    WEIR_TRY(Load());
     for (std::vector<control::RangeStatus> ranges = target_.ranges;;) {
-      WEIR_TRY(Load());
-      absl::StatusOr<control::ClusterStatus> status = reader.Read();
+      const absl::StatusOr<control::ClusterStatus> status = reader.Read();
       WEIR_TRY(status.status());
-      if (!MayHaveRecovered(contents_.keys(), ranges, status->ranges)) return absl::OkStatus();
-      fmt::print(stderr, "A recovery may have dropped some of the rows, so all are checked.\n");
-      ranges = std::move(status->ranges);
+      const bool is_evidence = AreAllServed(contents_.keys(), status->ranges);
+      if (!is_evidence) {
+        fmt::print(stderr, "Not all owners report on their ranges, so all rows are checked.\n");
+      } else if (MayHaveRecovered(contents_.keys(), std::exchange(ranges, status->ranges),
+                                  status->ranges)) {
+        fmt::print(stderr, "A recovery may have dropped some of the rows, so all are checked.\n");
+      } else {
+        return absl::OkStatus();
+      }
+      const uint64_t loaded_size = loaded_size_;
       WEIR_TRY(Compare());
+      WEIR_TRY(Load());
+      if (loaded_size_ == loaded_size && !is_evidence) return absl::OkStatus();
     }
   }
 

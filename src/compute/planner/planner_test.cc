@@ -372,6 +372,28 @@ TEST(Planner, KeepsAPrefixSpreadBesideAnotherLoadAndAsTheClusterGrows) {
   EXPECT_EQ(trial.take_count, 0);
 }
 
+TEST(Planner, EvensOutTheCopiesOfEachSpreadByItself) {
+  Trial trial(3, 1, 6);
+  for (const char* prefix : {"x", "y"}) trial.state.spreads[prefix] = *Spread::Parse(prefix, "0-9");
+  trial.Form().Run(20s);
+  // The sum of the two is even.
+  for (auto& [start, range] : trial.ranges) {
+    range.route.range.replicas = start < "y" ? std::vector<std::string>{"m0", "m1", "m2"}
+                                             : std::vector<std::string>{"m3", "m4", "m5"};
+  }
+  trial.Run(60s);
+  for (const auto& entry : trial.state.spreads) {
+    const auto part = [&](const TestCluster::Range& range) {
+      return entry.second.PartIn(range.route.range.bounds);
+    };
+    for (const auto& [node, share] : trial.Shares(part))
+      EXPECT_NEAR(share, 1, 0.35) << entry.first << " " << node;
+  }
+  trial.copy_count = 0;
+  trial.Run(30s);
+  EXPECT_EQ(trial.copy_count, 0);
+}
+
 TEST(Planner, SplitsASurgeEvenAmongManySmallRanges) {
   Trial trial(2, 4);
   trial.Form(200).Run(5s, [&] { return "x" + trial.Uniform(); });

@@ -137,18 +137,26 @@ class ReplicaBalancer::Search {
 
   // The swaps that gain more than `slack`, to be given to Make().
   Swaps FindUneven(double slack) {
-    RelativeLoad least{1, 1, 1};
-    for (const Node* node : targets_) {
-      least = {std::min(least.bytes, node->relative_load.bytes),
-               std::min(least.load, node->relative_load.load),
-               std::min(least.expected, node->relative_load.expected)};
+    // For each Spread, a load that no node is below.
+    absl::flat_hash_map<const Spread*, RelativeLoad> leasts;
+    for (const Range& range : ranges_) {
+      const auto [found, is_new] =
+          leasts.try_emplace(range.relative_load.spread, RelativeLoad{1, 1, 1});
+      if (!is_new) continue;
+      RelativeLoad& least = found->second;
+      for (const Node* node : targets_) {
+        const RelativeLoad one = node->LoadFor(range.relative_load);
+        least = {std::min(least.bytes, one.bytes), std::min(least.load, one.load),
+                 std::min(least.expected, one.expected)};
+      }
     }
     return Find(
-        [=](const Range& range, const Node& from) {
-          return !range.is_new_tail && Gain(range, from.relative_load, least) > slack;
+        [&](const Range& range, const Node& from) {
+          const RelativeLoad& own = range.relative_load;
+          return !range.is_new_tail && Gain(own, from.LoadFor(own), leasts.at(own.spread)) > slack;
         },
         [=](const Range& range, const Node& from, const Node& to) {
-          return Gain(range, from.relative_load, to.relative_load) > slack;
+          return Gain(range, from, to) > slack;
         });
   }
 
@@ -209,10 +217,14 @@ class ReplicaBalancer::Search {
 
   // Half of what a swap takes off the sum of the nodes' squared relative loads, for each unit
   // moved. That sum only falls, so evening out comes to an end.
-  static double Gain(const Range& range, const RelativeLoad& from, const RelativeLoad& to) {
-    const RelativeLoad& own = range.relative_load;
+  static double Gain(const RelativeLoad& own, const RelativeLoad& from, const RelativeLoad& to) {
     return own.Rate({from.bytes - to.bytes - own.bytes, from.load - to.load - own.load,
                      from.expected - to.expected - own.expected});
+  }
+
+  static double Gain(const Range& range, const Node& from, const Node& to) {
+    const RelativeLoad& own = range.relative_load;
+    return Gain(own, from.LoadFor(own), to.LoadFor(own));
   }
 
   // Whether the node does not overshoot its share when it gains the copy, or with -1, loses it.
@@ -220,7 +232,7 @@ class ReplicaBalancer::Search {
     const RelativeLoad& own = range.relative_load;
     const double size = own.Rate(own);
     const double gap_max = kLastingSlack + std::min(size, kLastingSlack / 3);
-    return sign * (own.Rate(node.relative_load) - 1) + size <= gap_max / 2;
+    return sign * (own.Rate(node.LoadFor(own)) - 1) + size <= gap_max / 2;
   }
 
   // A move that parts two copies in one zone may fill its node as far as a repair.
@@ -238,7 +250,7 @@ class ReplicaBalancer::Search {
 
   // A node that is swamped or full could otherwise never be relieved, as its own copies lag.
   static bool MayMoveWithLaggard(const Range& range, const Node& from, const Node& to) {
-    return (range.is_loaded && Gain(range, from.relative_load, to.relative_load) > kSwampedSlack) ||
+    return (range.is_loaded && Gain(range, from, to) > kSwampedSlack) ||
            (IsCrowded(from) && !Has(range.view->CaughtUp(), std::string(from.name)));
   }
 
@@ -251,7 +263,7 @@ class ReplicaBalancer::Search {
     return {2 * StaysNearShare(range, to, 1) + StaysNearShare(range, from, -1),
             affinity(*range.lane_links) +
                 (std::ssize(targets_) > Links::kWanted ? affinity(*range.links) : 0),
-            Gain(range, from.relative_load, to.relative_load)};
+            Gain(range, from, to)};
   }
 
   std::optional<Swap> Best(Range& range, const Node& from, const Wanted& wanted) const {
@@ -359,7 +371,7 @@ void ReplicaBalancer::WeighRanges(Instant now, const ClusterState& state,
     load = counts_at_once ? share : std::lerp(ascends ? 0 : share, lasting, kept);
     const Spread* spread = SpreadOf(state, view.bounds());
     const double expected = spread != nullptr ? spread->PartIn(view.bounds()) : 0;
-    shares.push_back({view.bytes() + (expected > 0 ? 0 : empty_size), *load, expected});
+    shares.push_back({view.bytes() + (expected > 0 ? 0 : empty_size), *load, expected, spread});
     total_size += shares.back().bytes;
   }
   // A few bytes in a Spread's ranges are not worth evening out.
@@ -368,9 +380,9 @@ void ReplicaBalancer::WeighRanges(Instant now, const ClusterState& state,
       static_cast<double>(std::ranges::count(placement.nodes(), false, &Node::draining)) /
       kReplicaCount;
   for (size_t i = 0; i < shares.size(); ++i) {
-    const auto& [size, load, expected] = shares[i];
-    placement.Weigh(cluster_view.ranges[i],
-                    {size / total_size * set_count, load * set_count, expected * set_count});
+    const auto& [size, load, expected, spread] = shares[i];
+    placement.Weigh(cluster_view.ranges[i], {size / total_size * set_count, load * set_count,
+                                             expected * set_count, spread});
   }
 }
 

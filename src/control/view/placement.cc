@@ -34,6 +34,12 @@ double Placement::Node::Fill(uint64_t more_bytes, size_t more_count) const {
                   static_cast<double>(count + more_count) / count_max);
 }
 
+RelativeLoad Placement::Node::LoadFor(const RelativeLoad& copy) const {
+  const auto found = expected.find(copy.spread);
+  return {relative_load.bytes, relative_load.load, found == expected.end() ? 0 : found->second,
+          copy.spread};
+}
+
 Placement::Placement(const ClusterState& state, const Survey& survey) : state_(state) {
   for (const auto& [name, member] : state.members) {
     const wire::Inventory::Reply* inventory = survey.FindInventory(name);
@@ -133,7 +139,8 @@ void Placement::Bear(Node& node, const RangeView& view, int sign) {
   const RelativeLoad relative_load = RelativeLoadOf(view);
   node.relative_load.bytes += sign * relative_load.bytes;
   node.relative_load.load += sign * relative_load.load;
-  node.relative_load.expected += sign * relative_load.expected;
+  if (relative_load.spread != nullptr)
+    node.expected[relative_load.spread] += sign * relative_load.expected;
   links_[view.route.owner.node].Add(node.number, sign);
   lane_links_[LaneOf(view)].Add(node.number, sign);
 }
@@ -197,7 +204,7 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
     const double fill = node.Fill(bytes, 1);
     if (!HasRoom(node, view) || (!lacks && !copy->second->failure.empty())) continue;
     const double weight =
-        relative_load.Rate(node.relative_load) -
+        relative_load.Rate(node.LoadFor(relative_load)) -
         (relative_load.bytes > 0 && links.To(node.number) > 0 ? kLinkAllowance : 0);
     const bool wider = !lacks && view.bounds().EndsBefore(copy->second->route.range.bounds.end);
     const auto place = std::ranges::find(stalled, name);

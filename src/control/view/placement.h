@@ -16,7 +16,8 @@ inline Lane LaneOf(const RangeView& view) { return {view.route.owner.node, view.
 struct RelativeLoad {
   double bytes = 0;
   double load = 0;
-  double expected = 0;  // The load of a Spread.
+  double expected = 0;  // The load of one Spread, as each may come without the others.
+  const Spread* spread = nullptr;
 
   // How heavy a node is for this copy: its bytes matter to a large one and its load to a busy one.
   double Rate(const RelativeLoad& node) const {
@@ -34,6 +35,9 @@ class Placement {
     // The share in use of its capacity or of its pool's room for copies, whichever is larger.
     double Fill(uint64_t more_bytes = 0, size_t more_count = 0) const;
 
+    // What it bears, with the expected load of that copy's Spread.
+    RelativeLoad LoadFor(const RelativeLoad& copy) const;
+
     size_t number = 0;  // For Links.
     std::string_view name;
     std::string_view zone;
@@ -49,7 +53,8 @@ class Placement {
     double room_to_limit = 0;
     double room_now = 0;  // For puts, as it reports that.
     double queued = 0;    // What it has yet to be sent, with some bytes for each copy's set-up.
-    RelativeLoad relative_load;
+    RelativeLoad relative_load;  // Without any that is expected.
+    absl::flat_hash_map<const Spread*, double> expected;
   };
 
   Placement(const ClusterState& state, const Survey& survey);
