@@ -33,7 +33,11 @@ A demoted primary goes on giving a point every two seconds, so "the folder's las
 | The secondary whose id the backup was given | An id is no secret, and the backup must restart for each new secondary. |
 | **Whoever has a secret that the backup was given** | Chosen. Without the flag the backup heeds nothing. |
 
-A notice names the primary's term, which the backup publishes. That replaced both the mark "heeded" and a comparison of two backups' clocks: a notice is void once the cluster has been writable in a later term. A request counts only while its command holds a lock on it, so one that was given up stops nobody later. Only a promotion that goes on without an answer leaves a notice that stands.
+A notice names the primary's term, which the backup publishes. That replaced a comparison of two backups' clocks.
+
+The first version (69afdbca) had one file for both the request and the lasting notice, and took a request for live while someone held a lock on it. A tester (a model) broke it [in eight ways](bugs/the-first-switch-had-eight-holes.md) within half an hour. Now a request must repeat a challenge that the backup has just set, which takes two more turns of 100 ms before writes stop. The notice is a file of its own for each term, which only one secondary can create.
+
+On one crowded machine, with one writer and small clusters, the first version refused writes for 0.07 and 0.14 s in two switches, counted to the command's exit.
 
 We did not build a lease through the folder, which would stop a primary that is cut off. It would make the primary's writes depend on the folder and on the backup.
 

@@ -2,6 +2,8 @@
 
 import itertools
 import shutil
+import signal
+import subprocess
 from threading import Event
 
 import pytest
@@ -9,6 +11,8 @@ import redis
 
 from admin import everything
 from background import in_background
+from cluster import LONG_LEASE, WEIR
+from conftest import managed_cluster
 from continuous import Backup
 from test_backup import refusal
 from test_secondary import (Following, assert_read_only, catch_up, following_of, primary,
@@ -73,6 +77,68 @@ def test_a_switch_after_a_rehearsal_has_every_acknowledged_write(primary, cluste
         said = secondary.run("promote", folder, secret).stderr
         assert "promoted earlier" in said and "has been demoted" in said
         assert_read_only(primary.patient())
+
+
+def test_only_a_live_request_stops_a_primary_and_it_has_one_successor(primary, cluster, tmp_path):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    request = folder / "switch/request"
+    with Backup(primary, folder, secret).running() as backup, \
+            managed_cluster(tmp_path / "rival") as rival:
+        rival.up(compute=1, **LONG_LEASE)
+        backup.next_point()
+        for one in (secondary, rival):
+            one.run("demote", "--to-follow", folder)
+        answer, = folder.glob("keys-*/answer")
+        before = answer.read_bytes()
+        backup.send_signal(signal.SIGSTOP)
+        with subprocess.Popen([WEIR, "promote", folder, secret, f"--dir={secondary.dir}"]) as first:
+            wait_until(lambda: request.exists() or first.poll() is not None)
+            first.kill()
+        backup.send_signal(signal.SIGCONT)
+        assert request.exists()
+        wait_until(lambda: answer.read_bytes() != before)
+        backup.next_point()
+        assert primary.patient().set("still", "writable")
+
+        secondary.run("promote", folder, secret)
+        said = refusal(rival.run("promote", folder, secret, check=False))
+        assert secondary.status()["cluster_id"] in said and "call the switch off" not in said
+        assert_read_only(rival.patient())
+
+    # Nothing of the old state is loaded over the new primary, so the mistake can be undone.
+    secondary.patient().set("own", "write")
+    secondary.run("demote", "--to-follow", folder)
+    secondary.run("promote")
+    assert everything(secondary.patient()) == {b"own": b"write", b"still": b"writable"}
+
+
+def test_a_repeated_promotion_leaves_its_notice_for_a_primary_that_returns(primary, cluster,
+                                                                           tmp_path):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    with Backup(primary, folder, secret).running() as backup:
+        backup.next_point()
+        secondary.run("demote", "--to-follow", folder)
+        primary.kill("compute-0")
+        for _ in range(2):
+            assert "may still take writes" in secondary.run(
+                "promote", folder, secret, "--without-primary").stderr
+        primary.start("compute-0")
+        wait_until(lambda: backup.said("is now read-only"))
+        assert_read_only(primary.patient())
+
+
+def test_a_notice_outlasts_a_switch_that_was_called_off_unseen(primary, cluster, tmp_path):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    with Backup(primary, folder, secret).running() as backup:
+        backup.next_point()
+        wait_until(lambda: list(folder.glob("keys-*/answer")))
+    primary.run("demote")
+    primary.run("promote")
+    secondary.run("demote", "--to-follow", folder)
+    assert "A notice" in secondary.run("promote", folder, secret, "--without-primary").stderr
+    with backup.running():
+        wait_until(lambda: backup.said("is now read-only"))
+    assert_read_only(primary.patient())
 
 
 def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster, tmp_path):

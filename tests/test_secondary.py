@@ -149,9 +149,9 @@ def test_a_switch_by_hand_loses_nothing_and_is_reversed(primary, secondary, tmp_
         assert_read_only(second)
     assert not differences(everything(first), everything(second))
     # Processes that are still started for the first direction.
-    assert (there / "notice").exists()
+    assert list(there.glob("switch/notice-*"))
     with Backup(primary, there, secret).running():
-        wait_until(lambda: not (there / "notice").exists())
+        wait_until(lambda: not list(there.glob("switch/notice-*")))
     assert first.set("writable", 1) and not primary.status()["read_only"]
     assert "not empty" in refusal(secondary.run("restore", there, "--follow", check=False))
 

@@ -213,9 +213,9 @@ Summary Restore(const control::Access& access, const Options& options, WorkerPoo
                     std::string(loaded.message()), source->noun(), source->ResumeFlags()));
   }
   source->EndLoading(target->cluster_id);
-  const std::string summary =
-      fmt::format("Restored {}, as of {}, from {} in {}", restorer.description(), source->time(),
-                  source->name(), FormatDuration(Now() - began));
+  const std::string summary = fmt::format(
+      "Restored {}{}, as of {}, from {} in {}", restorer.description(), source->DescribePart(),
+      source->time(), source->name(), FormatDuration(Now() - began));
   if (!options.resume) return summary + ".";
   const uint64_t missing = restorer.loaded_size();
   return fmt::format("{}; {} were missing.", summary, missing == 0 ? "none" : FormatSize(missing));

@@ -35,6 +35,10 @@ absl::StatusOr<Source> Source::Open(const Options& options, WorkerPool& worker_p
   return source;
 }
 
+std::string Source::DescribePart() const {
+  return options_->keys == Bounds{} ? "" : " (only " + DescribeKeys(options_->keys) + ")";
+}
+
 absl::Status Source::CheckRestorable() const {
   if (catalog_) return catalog_->CheckSettled(options_->keys, options_->until.value_or(kEndOfTime));
   if (dump_->is_on_disk()) return dump_->Blame(dump_->ReaderAt({}).Start().status());
@@ -89,8 +93,9 @@ void Source::EndLoading(const std::string& cluster_id) const {
 
 Summary Source::VerifyRest(const Contents& contents) const {
   if (dump_) {
-    return fmt::format("{} is whole: {}, as of {}.", name(),
-                       DescribeRows(contents.row_count(), contents.rows_size()), time_);
+    return fmt::format("{} is whole: {}{}, as of {}.", name(),
+                       DescribeRows(contents.row_count(), contents.rows_size()), DescribePart(),
+                       time_);
   }
   if (!options_->until) {
     const absl::StatusOr<Catalog::Plan> plan = catalog_->PlanRestore(options_->keys, kEndOfTime);
@@ -102,8 +107,8 @@ Summary Source::VerifyRest(const Contents& contents) const {
                                              std::string(flaw.message()), time_));
     }
   }
-  return fmt::format("{} is whole as of {}, which takes {} of rows. Its first point is {}.", name(),
-                     time_, FormatSize(contents.rows_size()),
+  return fmt::format("{} is whole as of {}, which takes {} of rows{}. Its first point is {}.",
+                     name(), time_, FormatSize(contents.rows_size()), DescribePart(),
                      FormatTime(catalog_->Points(options_->keys).front()));
 }
 

@@ -19,6 +19,9 @@ class Source {
 
   const std::string& name() const { return dump_ ? dump_->name() : options_->path; }
   const char* noun() const { return dump_ ? "dump" : "backup"; }
+  // For a summary, as --start and --end may come unnoticed from a settings file. Empty without
+  // them.
+  std::string DescribePart() const;
   // The rest is for after Check().
   const std::string& time() const { return time_; }
   // Has a backup keep the point until EndLoading(), even if this process ends first.

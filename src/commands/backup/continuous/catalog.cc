@@ -469,6 +469,11 @@ absl::StatusOr<UnixMs> Catalog::LastPointOf(const std::string& share) const {
   return last;
 }
 
+absl::Status Catalog::CheckNoneHidden() const {
+  for (const Share& share : shares_) WEIR_TRY(LastPointOf(share.name).status());
+  return absl::OkStatus();
+}
+
 UnixMs Catalog::Reached() const {
   UnixMs reached = 0;
   for (const Share& share : shares_) reached = std::max(reached, share.reached);

@@ -64,6 +64,8 @@ class Catalog {
   bool HasOtherClusterThan(const std::string& cluster_id) const;
   // Of that share alone, or 0. It fails if a failed read may hide a later one.
   absl::StatusOr<UnixMs> LastPointOf(const std::string& share) const;
+  // The same failure, for any share.
+  absl::Status CheckNoneHidden() const;
   // The latest point that any share shows a sign of, or 0.
   UnixMs Reached() const;
   // Fails if no share is meant to hold some of these keys.

@@ -321,8 +321,4 @@ io::FileDescriptor Folder::AnnouncePromotion() const {
 
 bool Folder::IsPromotionAnnounced() const { return HasLock(path_ / kPromoting).value_or(false); }
 
-io::FileDescriptor Folder::HoldNotice() const { return ReadLock(path_ / names::kNotice, O_RDONLY); }
-
-bool Folder::IsNoticeHeld() const { return HasLock(path_ / names::kNotice).value_or(false); }
-
 }  // namespace weir::backup

@@ -82,7 +82,8 @@ namespace names {
 
 inline constexpr const char* kCluster = "cluster";
 inline constexpr const char* kPoints = "points";
-inline constexpr const char* kNotice = "notice";
+inline constexpr const char* kSwitch = "switch";
+inline constexpr const char* kRequest = "switch/request";
 inline constexpr const char* kBase = "base";  // In a generation.
 
 struct Span {
@@ -93,6 +94,7 @@ struct Span {
 std::string PointAfter(UnixMs previous);
 // The mark of an unfinished restore of those keys into that cluster.
 std::string Resume(const std::string& cluster_id, const Bounds& keys, UnixMs point);
+inline std::string Notice(uint64_t term) { return "switch/notice-" + std::to_string(term); }
 std::string Share(const Bounds& keys);
 inline std::string Progress(const std::string& share) { return share + "/progress"; }
 inline std::string Ages(const std::string& share) { return share + "/ages"; }
@@ -189,13 +191,9 @@ class Folder {
   // While the descriptor lasts, shares that are stopping expect one more point.
   io::FileDescriptor AnnounceLastPoint() const;
   bool IsLastPointAnnounced() const;
-  // From here on, such a lock counts as free.
-  // While the descriptor lasts, followers begin no load.
+  // While the descriptor lasts, followers begin no load. A lock that cannot be seen holds none up.
   io::FileDescriptor AnnouncePromotion() const;
   bool IsPromotionAnnounced() const;
-  // The lock ends when the notice is replaced.
-  io::FileDescriptor HoldNotice() const;
-  bool IsNoticeHeld() const;
 
  private:
   // `place` is where the file is put for now.

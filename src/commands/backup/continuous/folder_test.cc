@@ -276,6 +276,13 @@ TEST_F(BackupPoints, AllIntervalsGetTheSameOne) {
   EXPECT_EQ(Restore()->at("m").first, "4");
 }
 
+TEST_F(BackupPoints, TheSummaryOfAPartSaysThatItIsOne) {
+  AddClusterFile();
+  AddGeneration({}, 1, 4);
+  EXPECT_THAT(Verify({.path = folder().path(), .keys = kLow}, worker_pool()).value(),
+              HasSubstr("only " + DescribeKeys(kLow)));
+}
+
 TEST_F(BackupPoints, AnIntervalThatIsFarBehindIsNamed) {
   AddGeneration(kLow, 1, 4);
   AddGeneration(kHigh, 1, 15);
@@ -415,6 +422,15 @@ TEST_F(BackupPoints, OnlyWhatNoKeptOneNeedsIsDropped) {
   ASSERT_TRUE(retention.DropBefore(8000).ok());
   EXPECT_THAT(Points(), ElementsAre(4000, 5000));
   EXPECT_EQ(Outcome(), "5");
+}
+
+TEST_F(BackupPoints, NoneIsDroppedWhileAnotherSharesRecordCannotBeRead) {
+  AddGeneration(kLow, 1, 3);
+  AddGeneration(kLow, 3, 8);
+  AddGeneration(kHigh, 1, 2);
+  MakeUnreadable(names::Base(names::Generation(names::Share(kHigh), 1000)));
+  ASSERT_TRUE(Retention(folder(), kLow, worker_pool()).DropBefore(8000).ok());
+  EXPECT_TRUE(folder().List(names::Generation(names::Share(kLow), 1000)).ok());
 }
 
 TEST_F(BackupPoints, NoneIsDroppedForABaseThatCannotBeRead) {

@@ -62,6 +62,11 @@ absl::StatusOr<UnixMs> Retention::FirstInUse(Instant now) {
 absl::StatusOr<UnixMs> Retention::FirstNeeded(UnixMs time, UnixMs oldest) {
   absl::StatusOr<Catalog> catalog = Catalog::Read(folder_);
   WEIR_TRY(catalog.status());
+  // A share that seems to have no points would hold none back.
+  if (const absl::Status read = catalog->CheckNoneHidden(); !read.ok()) {
+    spdlog::warn("{}; so --keep drops nothing for now", std::string(read.message()));
+    return oldest;
+  }
   for (const auto& [path, flaw] : damage_) catalog->Exclude(path, flaw);
   while (true) {
     Catalog::Needs needs = catalog->NeedsOf(keys_, time);

@@ -122,6 +122,8 @@ absl::StatusOr<PromotionStep> ChoosePromotionStep(const Situation& situation) {
         "both, give --without-primary",
         old_primary.why);
   }
+  if (old_primary.state == State::kReplaced && !flags.without_primary)
+    return Refusal("{}. If that is lost too, give --without-primary", old_primary.why);
 
   // A primary that still takes writes is always ahead, so it is stopped once the cluster has
   // caught up with the start of this run. Points without writes need no load.

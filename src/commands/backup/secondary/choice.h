@@ -46,11 +46,11 @@ struct Survey {
 
 // What this run knows of the old primary.
 struct OldPrimary {
-  enum class State : uint8_t { kNotAsked, kStopped, kUnknown };
+  enum class State : uint8_t { kNotAsked, kStopped, kUnknown, kReplaced };
 
   State state = State::kNotAsked;
   uint64_t last_point = 0;  // If it is stopped, this one has all its writes.
-  std::string why;          // If it is unknown.
+  std::string why;          // If it is unknown, or another secondary has replaced it.
 };
 
 struct Situation {

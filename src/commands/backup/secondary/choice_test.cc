@@ -45,9 +45,8 @@ class World {
       phase_.kind = Kind::kLoading;
       phase_.target = At(phase_.point.number + 1 + Below(points_.size() - phase_.point.number - 1));
       phase_.anew = Below(2);
-    } else if (OneIn(5)) {
-      spoiled_ = 3;
     }
+    if (OneIn(5)) spoiled_ = 3;
     if (OneIn(4)) old_primary_ = {State::kUnknown, 0, "no answer"};
   }
 
@@ -56,6 +55,7 @@ class World {
     const uint64_t first_goal = std::max(Look().offer.built, Look().offer.based);
     for (int turn = 0; turn < 1000; ++turn) {
       while (turn < 20 && OneIn(2)) TakePoint();
+      if (turn < 20 && OneIn(20)) spoiled_ = 4;
       const Situation situation{flags_, phase_, spoiled_, Look(), first_goal, old_primary_};
       const absl::StatusOr<PromotionStep> step = ChoosePromotionStep(situation);
       if (!step.ok()) {
@@ -188,6 +188,14 @@ TEST(Promotion, NamesTheFlagThatAcceptsEachLoss) {
   situation.flags.without_primary = true;
   EXPECT_THAT(RefusalOf(situation), HasSubstr("give --accept-loss-after " + FormatTime(1000)));
   situation.flags.accept_loss_after = 1000;
+  EXPECT_EQ(ChoosePromotionStep(situation).value(), kMakeWritable);
+}
+
+TEST(Promotion, OfASecondSuccessorNeedsTheOperatorsWord) {
+  Situation situation = CaughtUp(1000);
+  situation.old_primary.state = State::kReplaced;
+  EXPECT_THAT(RefusalOf(situation), HasSubstr("give --without-primary"));
+  situation.flags.without_primary = true;
   EXPECT_EQ(ChoosePromotionStep(situation).value(), kMakeWritable);
 }
 

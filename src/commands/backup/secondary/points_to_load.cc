@@ -146,6 +146,12 @@ absl::StatusOr<std::optional<Contents>> PointsToLoad::Check(
 absl::StatusOr<Catalog> PointsToLoad::ReadCatalog() const {
   absl::StatusOr<Catalog> catalog = Catalog::Read(folder_);
   WEIR_TRY(catalog.status());
+  const absl::StatusOr<FolderId> id = folder_.ReadId();
+  WEIR_TRY(id.status());
+  if (catalog->HasOtherClusterThan(id->cluster)) {
+    return absl::FailedPreconditionError(
+        folder_.path() + " also has files of another cluster's backup; move those away");
+  }
   for (const auto& [path, flaw] : excluded_) catalog->Exclude(path, flaw);
   return catalog;
 }

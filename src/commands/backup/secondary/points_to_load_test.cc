@@ -81,6 +81,16 @@ TEST_F(FollowedFolder, GivesNothingOnceAnotherHasTakenItsPath) {
   EXPECT_THAT(std::string(Next().status().message()), HasSubstr("follows another folder"));
 }
 
+TEST_F(FollowedFolder, GivesNothingOfAnotherClusterThatWasCopiedIntoIt) {
+  AddBase({}, 5000, {}, /*whole_from=*/6000);
+  AddChanges({}, 5000, {5000, 6000}, [](ChangeSorter&) {});
+  const std::string name = names::Base(names::Generation(names::Share({}), 5000));
+  BaseRecord base = folder().Read<BaseRecord>(name).value();
+  base.cluster_id = "stranger";
+  ASSERT_TRUE(folder().Write(name, base).ok());
+  EXPECT_THAT(std::string(Next().status().message()), HasSubstr("another cluster's backup"));
+}
+
 TEST_F(FollowedFolder, APointsTimeIsTheClocksAndNotItsNumber) {
   AddPoint(900'000, "later", /*clock=*/3000);
   EXPECT_EQ(Next().value()->target, (log::BackupPoint{"cluster", phase_.folder, 900'000, 3000}));

@@ -22,13 +22,13 @@ class Promotion {
       : target_(target), options_(options), worker_pool_(worker_pool) {}
 
   Summary Run() {
-    WEIR_TRY(conductor_.phases().Refresh());
     io::FileDescriptor announcement;
     if (has_folder()) {
       const absl::StatusOr<FolderId> id = IdOfOthersFolder(conductor_.folder(), target_);
       WEIR_TRY(id.status());
       announcement = conductor_.folder().AnnouncePromotion();
-      messenger_.emplace(conductor_.folder(), *id, options_.switch_secret, worker_pool_);
+      messenger_.emplace(conductor_.folder(), *id, options_.switch_secret, target_.cluster_id,
+                         worker_pool_);
       if (const absl::Status listens = messenger_->CheckListens(); !listens.ok())
         situation_.old_primary = {State::kUnknown, 0, std::string(listens.message())};
     }
@@ -50,19 +50,33 @@ class Promotion {
           WEIR_TRY(AwaitLastPoint());
           break;
         case PromotionStep::kMakeWritable:
-          WEIR_TRY(MakeWritable());
-          if (phase().read_only() || phase().point != situation_.phase.point ||
-              conductor_.phases().is_spoiled())
-            break;
-          [[fallthrough]];
         case PromotionStep::kSucceed:
-          return Report();
+          if (has_folder() && !has_tried_notice_) {
+            WEIR_TRY(LeaveNotice());
+            break;
+          }
+          if (*step == PromotionStep::kMakeWritable) WEIR_TRY(MakeWritable());
+          // A range may have been recovered during that step.
+          if (!phase().read_only() && phase().point == situation_.phase.point &&
+              !conductor_.phases().is_spoiled()) {
+            return Report();
+          }
       }
     }
   }
 
-  // Whether the old primary may have been made read-only for it.
-  bool has_asked() const { return has_asked_; }
+  // After a failure. The old primary may be promoted only if no secondary can have been.
+  std::string_view Advice() const {
+    if (is_in_doubt_) {
+      return ". The cluster may be writable all the same, so run this again, and leave the old "
+             "primary read-only";
+    }
+    if (!has_asked_) return "";
+    if (!phase().read_only() || messenger_->HasNotice())
+      return ". The old primary may be read-only by now";
+    return ". The old primary may be read-only by now; to call the switch off, run a plain `weir "
+           "promote` there";
+  }
 
  private:
   bool has_folder() const { return !options_.path.empty(); }
@@ -138,12 +152,25 @@ class Promotion {
     return absl::OkStatus();
   }
 
+  // The situation is judged again after this.
+  absl::Status LeaveNotice() {
+    has_tried_notice_ = true;
+    const absl::StatusOr<bool> left = messenger_->LeaveNotice();
+    has_left_notice_ = left.value_or(false);
+    if (!absl::IsAlreadyExists(left.status()))
+      return situation_.flags.without_primary ? absl::OkStatus() : left.status();
+    situation_.old_primary = {State::kReplaced, situation_.old_primary.last_point,
+                              std::string(left.status().message())};
+    return absl::OkStatus();
+  }
+
   // It does nothing if the cluster has left the phase that was judged.
   absl::Status MakeWritable() {
-    if (situation_.old_primary.state == State::kUnknown)
-      has_left_notice_ = messenger_->Leave().ok();
-    return conductor_.phases().Propose(
-        {.primary = phase().primary, .point = phase().point, .folder = phase().folder});
+    is_in_doubt_ = true;
+    WEIR_TRY(conductor_.phases().Propose(
+        {.primary = phase().primary, .point = phase().point, .folder = phase().folder}));
+    is_in_doubt_ = false;
+    return absl::OkStatus();
   }
 
   std::string Report() const {
@@ -163,6 +190,8 @@ class Promotion {
       return promoted + " The old primary was not told, and may still take writes.";
     const std::string loss =
         situation_.folder->flaw ? " The folder's later writes are not in it." : "";
+    if (situation_.old_primary.state == State::kReplaced)
+      return fmt::format("{}{} But {}.", promoted, loss, situation_.old_primary.why);
     if (situation_.old_primary.state == State::kStopped)
       return promoted + loss + " The old primary has been demoted.";
     return fmt::format(
@@ -178,7 +207,9 @@ class Promotion {
   std::optional<Messenger> messenger_;
   Situation situation_{.flags = options_.promotion};
   bool has_asked_ = false;
+  bool has_tried_notice_ = false;
   bool has_left_notice_ = false;
+  bool is_in_doubt_ = false;
   Instant awaits_until_;
   Instant chases_until_ = Instant::max();
 };
@@ -190,11 +221,10 @@ Summary Promote(const control::Access& access, const Options& options, WorkerPoo
   WEIR_TRY(target.status());
   Promotion promotion(*target, options, worker_pool);
   Summary summary = promotion.Run();
-  if (summary.ok() || !promotion.has_asked()) return summary;
-  return absl::Status(summary.status().code(),
-                      std::string(summary.status().message()) +
-                          ". The old primary may be read-only by now; to call the switch off, run "
-                          "a plain `weir promote` there");
+  if (summary.ok()) return summary;
+  return absl::Status(
+      summary.status().code(),
+      fmt::format("{}{}", std::string(summary.status().message()), promotion.Advice()));
 }
 
 }  // namespace weir::backup

@@ -1,41 +1,64 @@
 #include "commands/backup/secondary/promotion_notice.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
 
 #include "commands/backup/secondary/phases.h"
-#include "common/base/units.h"
+#include "common/base/lists.h"
 
 namespace weir::backup {
 namespace {
 
 // With the cluster, before a failure is reported.
 constexpr Duration kPatience = 3s;
+constexpr Duration kChallengeTime = 10s;
 constexpr Duration kRetryPause = 1s;
 constexpr Duration kWarningPeriod = 1min;
 
-struct Notice {
-  static constexpr std::string_view kPurpose = "weir notice";
+// A backup heeds a request only if it repeats a challenge that the backup has just set. So none
+// counts that was left over or copied.
+struct Request {
+  static constexpr std::string_view kPurpose = "weir request";
 
   uint64_t nonce = 0;
-  uint64_t term = 0;  // From an answer.
-  // Otherwise it counts only while its writer holds a lock on it.
-  bool stands = false;
-  WEIR_FIELDS(nonce, term, stands)
+  std::vector<uint64_t> challenges;  // Of all shares that have set one.
+  WEIR_FIELDS(nonce, challenges)
+
+  bool operator==(const Request&) const = default;
+};
+
+// What a backup has last seen of its cluster.
+struct Role {
+  uint64_t term = 0;  // The last in which the cluster was writable.
+  log::BackupPoint promoted;
+  bool has_heeded = false;  // That term's notice.
+  WEIR_FIELDS(term, promoted, has_heeded)
+
+  bool operator==(const Role&) const = default;
 };
 
 struct Answer {
   static constexpr std::string_view kPurpose = "weir answer";
 
-  uint64_t term = 0;   // The last in which the cluster was writable.
-  uint64_t nonce = 0;  // Of the last notice that was heeded, if any.
-  uint64_t point = 0;  // Taken after the demotion; 0 if either has failed.
+  Role role;
+  uint64_t nonce = 0;  // Of the request that the rest is for.
+  uint64_t challenge = 0;
+  uint64_t point = 0;  // Taken after the demotion.
   std::string failure;
-  WEIR_FIELDS(term, nonce, point, failure)
+  WEIR_FIELDS(role, nonce, challenge, point, failure)
 
   bool operator==(const Answer&) const = default;
+};
+
+struct Notice {
+  static constexpr std::string_view kPurpose = "weir notice";
+
+  uint64_t term = 0;
+  std::string successor;  // A cluster's id.
+  WEIR_FIELDS(term, successor)
 };
 
 struct Signed {
@@ -44,12 +67,17 @@ struct Signed {
   WEIR_FIELDS(record, signature)
 };
 
+uint64_t MakeNonce() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
 // A signature holds for one kind of record in one folder.
 struct Mailbox {
   template <class Record>
-  absl::Status Write(const std::string& name, const Record& record) const {
+  Signed Seal(const Record& record) const {
     const std::string bytes = Encoded(record);
-    return folder.Write(name, Signed{bytes, Sign(secret.text(), Record::kPurpose, bytes)});
+    return {bytes, Sign(secret.text(), Record::kPurpose, bytes)};
   }
 
   template <class Record>
@@ -63,12 +91,19 @@ struct Mailbox {
         return record;
       }
     }
-    return absl::PermissionDeniedError(folder.File(name).path +
-                                       " was not signed with this --switch-secret-file");
+    return absl::InvalidArgumentError(folder.File(name).path +
+                                      " was not signed with this --switch-secret-file");
   }
 
   std::string Sign(std::string_view key, std::string_view purpose, std::string_view bytes) const {
     return io::Sign(key, fmt::format("{} {} {} {}", purpose, id.cluster, id.folder, bytes));
+  }
+
+  absl::Status Leave(const Notice& notice) const {
+    WEIR_TRY(folder.MakeFolder(names::kSwitch));
+    return folder.WriteOnce(names::Notice(notice.term),
+                            fmt::format("{}/draft-{:016x}", names::kSwitch, MakeNonce()),
+                            Encoded(Seal(notice)));
   }
 
   // Fails unless there is at least one.
@@ -97,12 +132,7 @@ struct Mailbox {
 };
 
 uint64_t LatestTerm(const std::vector<Answer>& answers) {
-  return std::ranges::max(answers, {}, &Answer::term).term;
-}
-
-uint64_t MakeNonce() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
+  return std::ranges::max(answers, {}, [](const Answer& one) { return one.role.term; }).role.term;
 }
 
 class Listener {
@@ -114,51 +144,94 @@ class Listener {
         phases_(target, worker_pool),
         points_(points) {}
 
-  // Until the cluster answers, the term stays that of the last run.
-  absl::Status Start() { return Publish({mailbox_.Read<Answer>(name_).value_or(Answer{}).term}); }
+  // Until the cluster answers, the role stays that of the last run.
+  absl::Status Start() {
+    const absl::StatusOr<Answer> last = mailbox_.Read<Answer>(name_);
+    if (IsFailedRead(last.status())) return last.status();
+    return Publish({last.value_or(Answer{}).role});
+  }
 
   absl::Status Poll() {
-    const absl::StatusOr<Notice> notice = mailbox_.Read<Notice>(names::kNotice);
-    const bool is_due = notice.ok() && (notice->nonce != answer_.nonce || answer_.point == 0) &&
-                        (notice->stands || mailbox_.folder.IsNoticeHeld());
-    if (is_due || Now() >= next_look_) {
-      next_look_ = Now() + Points::kPeriod;
-      Answer answer = answer_;
-      const absl::Status status = Look(is_due ? &*notice : nullptr, answer);
-      if (is_due && !status.ok())
-        answer = {answer.term, notice->nonce, 0, std::string(status.message())};
-      WEIR_TRY(Publish(answer));
+    absl::Status status = HeedRequest();
+    // Asking a cluster that is down takes long, which a promotion must not wait for.
+    if (answer_.challenge != 0 && answer_.point == 0 && Now() < challenge_end_ - kChallengeTime / 2)
+      return status;
+    status.Update(HeedNotice());
+    if (Now() >= next_look_) {
       // The recorder warns of a cluster that does not answer.
-      if (is_due) return status;
+      LearnTerm().IgnoreError();
+      next_look_ = Now() + Points::kPeriod;
     }
-    return absl::IsNotFound(notice.status()) ? absl::OkStatus() : notice.status();
+    return status;
   }
 
  private:
-  absl::Status Look(const Notice* notice, Answer& answer) {
+  absl::Status HeedRequest() {
+    const absl::StatusOr<Request> request = mailbox_.Read<Request>(names::kRequest);
+    if (!request.ok())
+      return absl::IsNotFound(request.status()) ? absl::OkStatus() : request.status();
+    if (request->nonce == answer_.nonce && answer_.point != 0) return absl::OkStatus();
+    if (request->nonce != answer_.nonce || Now() > challenge_end_) {
+      challenge_end_ = Now() + kChallengeTime;
+      return Publish({answer_.role, request->nonce, MakeNonce()});
+    }
+    if (!Has(request->challenges, answer_.challenge)) return absl::OkStatus();
+    const Answer asked = answer_;
+    const absl::Status demoted = Demote(asked.role.term);
+    if (answer_.role.term != asked.role.term) return demoted;
+    const absl::StatusOr<Point> point = demoted.ok() ? points_.Take() : demoted;
+    WEIR_TRY(Publish({asked.role, asked.nonce, asked.challenge, point.ok() ? point->time : 0,
+                      std::string(point.status().message())}));
+    return point.status();
+  }
+
+  absl::Status HeedNotice() {
+    if (answer_.role.has_heeded) return absl::OkStatus();
+    const absl::StatusOr<Notice> notice = mailbox_.Read<Notice>(names::Notice(answer_.role.term));
+    if (!notice.ok()) return absl::IsNotFound(notice.status()) ? absl::OkStatus() : notice.status();
+    WEIR_TRY(Demote(notice->term));
+    Answer answer = answer_;
+    answer.role.has_heeded = answer.role.term == notice->term;
+    return Publish(answer);
+  }
+
+  // It does nothing in another term.
+  absl::Status Demote(uint64_t term) {
+    WEIR_TRY(LearnTerm());
+    if (answer_.role.term != term) return absl::OkStatus();
+    WEIR_TRY(phases_.Demote(/*primary=*/""));
+    if (std::exchange(demoted_in_, term) != term)
+      spdlog::warn("a secondary takes over, so this cluster is now read-only");
+    return absl::OkStatus();
+  }
+
+  // A new term ends the last one's challenge and answer. Nothing tells whether a notice that was
+  // not heeded came before it, so that holds on, unless this cluster has taken over from another
+  // since.
+  absl::Status LearnTerm() {
     const absl::StatusOr<log::Phase> phase = phases_.Peek();
     WEIR_TRY(phase.status());
-    answer.term = phase->term - (phase->read_only() ? 1 : 0);
-    if (notice == nullptr) return absl::OkStatus();
-    if (notice->term < answer.term) {
-      if (!notice->stands) return absl::OkStatus();
+    const Role& last = answer_.role;
+    const Role role{phase->term - (phase->read_only() ? 1 : 0), phase->promoted};
+    if (role.term == last.term) return Publish(answer_);
+    const absl::StatusOr<Notice> notice = mailbox_.Read<Notice>(names::Notice(last.term));
+    if (IsFailedRead(notice.status())) return notice.status();
+    if (notice.ok() && !last.has_heeded && role.promoted == last.promoted) {
+      const absl::Status left = mailbox_.Leave({role.term, notice->successor});
+      if (!absl::IsAlreadyExists(left)) WEIR_TRY(left);
+    } else if (notice.ok()) {
       spdlog::warn(
           "dropping the notice of a promotion, as this cluster has changed its role since");
-      return mailbox_.folder.Remove(names::kNotice);
     }
-    WEIR_TRY(phases_.Demote(/*primary=*/""));
-    spdlog::warn("a secondary takes over, so this cluster is now read-only");
-    const absl::StatusOr<Point> point = points_.Take();
-    WEIR_TRY(point.status());
-    answer = {answer.term, notice->nonce, point->time};
-    return absl::OkStatus();
+    WEIR_TRY(mailbox_.folder.Remove(names::Notice(last.term)));
+    return Publish({role});
   }
 
   absl::Status Publish(const Answer& answer) {
     // A new text of the secret needs a new signature.
     std::string key = mailbox_.secret.text();
     if (answer == answer_ && key == key_) return absl::OkStatus();
-    WEIR_TRY(mailbox_.Write(name_, answer));
+    WEIR_TRY(mailbox_.folder.Write(name_, mailbox_.Seal(answer)));
     answer_ = answer;
     key_ = std::move(key);
     return absl::OkStatus();
@@ -172,6 +245,8 @@ class Listener {
   Answer answer_;
   std::string key_;
   Instant next_look_;
+  Instant challenge_end_;
+  std::optional<uint64_t> demoted_in_;  // A term.
 };
 
 }  // namespace
@@ -181,39 +256,38 @@ absl::Status Messenger::CheckListens() const {
 }
 
 absl::StatusOr<uint64_t> Messenger::Ask(Duration patience, bool takes_no) {
+  const Instant end = Now() + patience;
+  // Promotions that run at once take turns.
+  WEIR_TRY(folder_.MakeFolder(names::kSwitch));
+  absl::StatusOr<io::FileDescriptor> turn;
+  while (absl::IsFailedPrecondition((turn = folder_.Lock(names::kSwitch)).status())) {
+    if (Now() >= end) return absl::DeadlineExceededError("another promotion is asking it");
+    WEIR_TRY(worker_pool_.Sleep(kTickPeriod));
+  }
+  WEIR_TRY(turn.status());
+  const absl::Cleanup withdraw = [this] { folder_.Remove(names::kRequest).IgnoreError(); };
+
   const Mailbox mailbox{folder_, id_, secret_};
-  const uint64_t nonce = MakeNonce();
-  io::FileDescriptor hold;
+  Request written;
   std::string why = "its backup has not answered";
-  for (const Instant end = Now() + patience; Now() < end;) {
+  for (const uint64_t nonce = MakeNonce(); Now() < end;) {
     const auto answers = mailbox.ReadAnswers(/*only_running=*/true);
     WEIR_TRY(answers.status());
-    const absl::StatusOr<Notice> notice = mailbox.Read<Notice>(names::kNotice);
-    // Promotions that run at once take turns.
-    bool is_pending = notice.ok() && notice->term >= LatestTerm(*answers) && !notice->stands &&
-                      folder_.IsNoticeHeld();
+    Request request{nonce};
     for (const Answer& answer : *answers) {
-      if (answer.nonce != nonce) {
-        if (is_pending && answer.nonce == notice->nonce) is_pending = false;
-      } else if (answer.point != 0) {
-        answered_term_ = answer.term;
+      if (answer.nonce != nonce) continue;
+      if (answer.point != 0) {
+        answered_term_ = answer.role.term;
         return answer.point;
-      } else if (std::string failure = "its backup could not demote it: " + answer.failure;
-                 failure != why) {
-        why = std::move(failure);
-        if (takes_no) return absl::UnavailableError(why);
-        spdlog::warn("waiting for the old primary, as {}", why);
       }
+      request.challenges.push_back(answer.challenge);
+      const std::string failure = "its backup could not demote it: " + answer.failure;
+      if (answer.failure.empty() || std::exchange(why, failure) == failure) continue;
+      if (takes_no) return absl::UnavailableError(why);
+      spdlog::warn("waiting for the old primary, as {}", why);
     }
-    if (!is_pending) {
-      const absl::Status written =
-          mailbox.Write(names::kNotice, Notice{nonce, LatestTerm(*answers)});
-      if (written.ok()) {
-        hold = folder_.HoldNotice();
-      } else {
-        why = std::string(written.message());
-      }
-    }
+    if (request != written) WEIR_TRY(folder_.Write(names::kRequest, mailbox.Seal(request)));
+    written = std::move(request);
     WEIR_TRY(worker_pool_.Sleep(kTickPeriod));
   }
   return absl::DeadlineExceededError(why);
@@ -224,11 +298,29 @@ bool Messenger::IsAnswerVoid() const {
   return answers.ok() && LatestTerm(*answers) > answered_term_;
 }
 
-absl::Status Messenger::Leave() const {
+absl::StatusOr<bool> Messenger::LeaveNotice() const {
   const Mailbox mailbox{folder_, id_, secret_};
   const auto answers = mailbox.ReadAnswers(/*only_running=*/false);
   WEIR_TRY(answers.status());
-  return mailbox.Write(names::kNotice, Notice{MakeNonce(), LatestTerm(*answers), /*stands=*/true});
+  const uint64_t term = LatestTerm(*answers);
+  const absl::Status left = mailbox.Leave({term, own_cluster_});
+  if (!absl::IsAlreadyExists(left)) WEIR_TRY(left);
+  const absl::StatusOr<Notice> notice = mailbox.Read<Notice>(names::Notice(term));
+  WEIR_TRY(notice.status());
+  if (notice->successor == own_cluster_) {
+    return std::ranges::none_of(*answers, [term](const Answer& one) {
+      return one.role.term == term && one.role.has_heeded;
+    });
+  }
+  return absl::AlreadyExistsError(fmt::format(
+      "another secondary, the cluster {}, has taken the old primary's place, and may take writes",
+      notice->successor));
+}
+
+bool Messenger::HasNotice() const {
+  const auto answers = Mailbox{folder_, id_, secret_}.ReadAnswers(/*only_running=*/false);
+  return !answers.ok() ||
+         !absl::IsNotFound(folder_.Read<Signed>(names::Notice(LatestTerm(*answers))).status());
 }
 
 absl::Status HeedPromotions(const Folder& folder, const std::string& share,
@@ -247,9 +339,8 @@ absl::Status HeedPromotions(const Folder& folder, const std::string& share,
     WEIR_TRY(worker_pool.status());
     if (!status.ok() && Now() >= next_warning) {
       next_warning = Now() + kWarningPeriod;
-      spdlog::warn("cannot heed {}: {}. If a secondary was promoted, run `{}`",
-                   folder.File(names::kNotice).path, std::string(status.message()),
-                   control::Command("demote", access.local_dir));
+      spdlog::warn("cannot heed a promotion: {}. If a secondary was promoted, run `{}`",
+                   std::string(status.message()), control::Command("demote", access.local_dir));
     }
     WEIR_TRY(worker_pool.Sleep(status.ok() ? kTickPeriod : kRetryPause));
   }

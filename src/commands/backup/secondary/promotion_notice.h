@@ -1,8 +1,10 @@
 #pragma once
 
-// The two clusters share only the folder. So a promotion leaves a notice there, and the old
-// primary's backup demotes its cluster, takes a last point and answers. Both sign with the switch
-// secret. A notice names the primary's term, so it is void once that is made writable again.
+// The two clusters share only the folder. So a promotion puts a request there, and the old
+// primary's backup demotes its cluster, takes a last point and answers. Before the secondary
+// becomes writable it leaves a notice, which names it as the one successor, and which a backup
+// heeds once, whenever it can. All are signed with the switch secret, and are for one term of the
+// primary.
 
 #include "commands/backup/continuous/points.h"
 #include "common/io/security/secret.h"
@@ -12,10 +14,12 @@ namespace weir::backup {
 // The promotion's end.
 class Messenger {
  public:
-  Messenger(const Folder& folder, FolderId id, io::Secret secret, WorkerPool& worker_pool)
+  Messenger(const Folder& folder, FolderId id, io::Secret secret, std::string own_cluster,
+            WorkerPool& worker_pool)
       : folder_(folder),
         id_(std::move(id)),
         secret_(std::move(secret)),
+        own_cluster_(std::move(own_cluster)),
         worker_pool_(worker_pool) {}
 
   // Says why no answer can come, if that is plain without asking.
@@ -25,13 +29,17 @@ class Messenger {
   absl::StatusOr<uint64_t> Ask(Duration patience, bool takes_no);
   // Whether its backup has reported since that it was made writable again.
   bool IsAnswerVoid() const;
-  // Leaves a notice that stands until a backup can heed it.
-  absl::Status Leave() const;
+  // Succeeds if the notice names this cluster afterwards, and says whether it has yet to be heeded.
+  // AlreadyExists if it names another.
+  absl::StatusOr<bool> LeaveNotice() const;
+  // Of any secondary. True if that cannot be told.
+  bool HasNotice() const;
 
  private:
   const Folder& folder_;
   const FolderId id_;
   const io::Secret secret_;
+  const std::string own_cluster_;
   WorkerPool& worker_pool_;
   uint64_t answered_term_ = 0;
 };
