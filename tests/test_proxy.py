@@ -81,7 +81,7 @@ def test_it_needs_only_the_clients_credentials(new_cluster, tmp_path):
     # Without a certificate its own port is plain, and so must stay on this machine.
     port = cluster.base_port + 50
     flags = {"nodes": cluster.node("compute-0")["address"], "metrics": "127.0.0.1:0",
-             "cluster-id": cluster.status()["cluster_id"], "resp": f"127.0.0.1:{port}",
+             "cluster-id": cluster.status()["cluster_id"].upper(), "resp": f"127.0.0.1:{port}",
              "password-file": cluster.tls / "password", "tls-ca-file": cluster.tls / "ca.crt"}
 
     def words(changes):

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
@@ -160,6 +161,7 @@ void AddProxy(CLI::App& app) {
       ->required();
   command.add_option("--cluster-id", options.cluster_id, "As `weir status --json` shows it")
       ->type_name("ID")
+      ->transform([](const std::string& id) { return absl::AsciiStrToLower(id); })
       ->required();
   AddDurationFlag(command, "--connect-timeout", options.connect_timeout,
                   "How long to wait for the cluster when starting");
