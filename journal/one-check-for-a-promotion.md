@@ -35,9 +35,11 @@ A demoted primary goes on giving a point every two seconds, so "the folder's las
 
 A notice names the primary's term, which the backup publishes. That replaced a comparison of two backups' clocks.
 
-The first version (69afdbca) had one file for both the request and the lasting notice, and took a request for live while someone held a lock on it. A tester (a model) broke it [in eight ways](bugs/the-first-switch-had-eight-holes.md) within half an hour. Now a request must repeat a challenge that the backup has just set, which takes two more turns of 100 ms before writes stop. The notice is a file of its own for each term, which only one secondary can create.
+The first version (69afdbca) had one file for both the request and the lasting notice, and took a request for live while someone held a lock on it. A tester (a model) broke it [in eight ways](bugs/the-first-switch-had-eight-holes.md) within half an hour. Now a request must repeat a challenge that the backup has just set, which takes two more turns of 100 ms before writes stop. The notice is a file of its own for each term, which only one secondary can create. The same tester then promoted two secondaries of two folders, so the demoted phase also names the folder that asked first.
 
-On one crowded machine, with one writer and small clusters, the first version refused writes for 0.07 and 0.14 s in two switches, counted to the command's exit.
+A notice that was never heeded passes on to the cluster's next term, since nothing tells whether it came before or after that change. So old copies of a notice and its answer, put back before a start of the backup, demote the primary once more. Without passing it on, a notice is void if a switch was called off while the backup was down, and two clusters take writes. We chose the refusal. Ending both needs a mark in the phase that outlasts a promotion, which we have not built.
+
+On one crowded machine, with one writer and small clusters, the first version refused writes for 0.07 and 0.14 s in two switches, counted to the command's exit. The second did so for 0.19 and 0.20 s.
 
 We did not build a lease through the folder, which would stop a primary that is cut off. It would make the primary's writes depend on the folder and on the backup.
 

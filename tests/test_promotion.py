@@ -14,6 +14,7 @@ from background import in_background
 from cluster import LONG_LEASE, WEIR
 from conftest import managed_cluster
 from continuous import Backup
+from open_bugs import open_bug, promise
 from test_backup import refusal
 from test_secondary import (Following, assert_read_only, catch_up, following_of, primary,
                             shown_point, switch_secret)
@@ -103,6 +104,11 @@ def test_only_a_live_request_stops_a_primary_and_it_has_one_successor(primary, c
         secondary.run("promote", folder, secret)
         said = refusal(rival.run("promote", folder, secret, check=False))
         assert secondary.status()["cluster_id"] in said and "call the switch off" not in said
+        with Backup(primary, tmp_path / "other", secret, name="other").running() as other:
+            other.next_point()
+            rival.run("demote", "--to-follow", other.folder)
+            said = refusal(rival.run("promote", other.folder, secret, check=False))
+        assert "another folder" in said and "call the switch off" not in said
         assert_read_only(rival.patient())
 
     # Nothing of the old state is loaded over the new primary, so the mistake can be undone.
@@ -139,6 +145,25 @@ def test_a_notice_outlasts_a_switch_that_was_called_off_unseen(primary, cluster,
     with backup.running():
         wait_until(lambda: backup.said("is now read-only"))
     assert_read_only(primary.patient())
+
+
+@open_bug("old copies of a notice and its answer demote a primary once more")
+def test_a_notice_that_is_put_back_stops_no_primary(primary, cluster, tmp_path):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    with Backup(primary, folder, secret).running() as backup:
+        backup.next_point()
+        answer, = wait_until(lambda: list(folder.glob("keys-*/answer")))
+    secondary.run("demote", "--to-follow", folder)
+    secondary.run("promote", folder, secret, "--without-primary")
+    copies = {path: path.read_bytes() for path in (answer, *folder.glob("switch/notice-*"))}
+    with backup.running():
+        wait_until(lambda: backup.said("is now read-only"))
+    primary.run("promote")
+    for path, contents in copies.items():
+        path.write_bytes(contents)
+    with Backup(primary, folder, secret, name="later").running() as later:
+        wait_until(lambda: later.said("is now read-only|dropping the notice"))
+    promise(not primary.status()["read_only"], "it was demoted again")
 
 
 def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster, tmp_path):

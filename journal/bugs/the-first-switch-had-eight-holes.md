@@ -4,7 +4,7 @@
 
 | What showed | Cause | Fix |
 | --- | --- | --- |
-| Two secondaries of one folder were both promoted, with no flag. | A demoted primary answered everyone. | The notice names one successor for each term, and only one writer can create it. |
+| Two secondaries of one folder were both promoted, with no flag. | A demoted primary answered everyone. | The notice names one successor for each term, and only one writer can create it. For secondaries of different folders, which the tester tried next, the demoted phase names the first folder. |
 | After a repeat of `--without-primary`, the old primary came back writable. | The repeat's request replaced the notice. | They are two files. |
 | A process without the secret stopped the primary, by locking a request that was left over. | A lock stood for a live command. | The request must repeat a fresh challenge. |
 | A promotion that was interrupted in its last step advised to promote the old primary, and both took writes. | The advice ignored that the step might still land. | It is given only while there is no notice. |

@@ -55,7 +55,8 @@ class Promotion {
             WEIR_TRY(LeaveNotice());
             break;
           }
-          if (*step == PromotionStep::kMakeWritable) WEIR_TRY(MakeWritable());
+          if (*step == PromotionStep::kSucceed) return Report();
+          WEIR_TRY(MakeWritable());
           // A range may have been recovered during that step.
           if (!phase().read_only() && phase().point == situation_.phase.point &&
               !conductor_.phases().is_spoiled()) {
@@ -72,7 +73,7 @@ class Promotion {
              "primary read-only";
     }
     if (!has_asked_) return "";
-    if (!phase().read_only() || messenger_->HasNotice())
+    if (!phase().read_only() || messenger_->was_replaced() || messenger_->HasNotice())
       return ". The old primary may be read-only by now";
     return ". The old primary may be read-only by now; to call the switch off, run a plain `weir "
            "promote` there";
@@ -139,6 +140,11 @@ class Promotion {
     WEIR_TRY(worker_pool_.status());
     situation_.old_primary = {point.ok() ? State::kStopped : State::kUnknown, point.value_or(0),
                               std::string(point.status().message())};
+    if (messenger_->was_replaced()) {
+      situation_.old_primary.state = State::kReplaced;
+      situation_.old_primary.why =
+          "the old primary was demoted for the secondary of another folder, which may take writes";
+    }
     awaits_until_ = Now() + patience();
     return absl::OkStatus();
   }

@@ -48,7 +48,8 @@ struct Answer {
   uint64_t challenge = 0;
   uint64_t point = 0;  // Taken after the demotion.
   std::string failure;
-  WEIR_FIELDS(role, nonce, challenge, point, failure)
+  bool is_for_another = false;  // It was demoted for another folder first.
+  WEIR_FIELDS(role, nonce, challenge, point, failure, is_for_another)
 
   bool operator==(const Answer&) const = default;
 };
@@ -181,7 +182,8 @@ class Listener {
     if (answer_.role.term != asked.role.term) return demoted;
     const absl::StatusOr<Point> point = demoted.ok() ? points_.Take() : demoted;
     WEIR_TRY(Publish({asked.role, asked.nonce, asked.challenge, point.ok() ? point->time : 0,
-                      std::string(point.status().message())}));
+                      std::string(point.status().message()),
+                      phases_.phase().target.folder != mailbox_.id.folder}));
     return point.status();
   }
 
@@ -200,6 +202,13 @@ class Listener {
     WEIR_TRY(LearnTerm());
     if (answer_.role.term != term) return absl::OkStatus();
     WEIR_TRY(phases_.Demote(/*primary=*/""));
+    // Backups into different folders share only the cluster. So its phase, which loads nothing,
+    // keeps in `target` the folder whose secondary was first.
+    while (phases_.phase().read_only() && !phases_.phase().follows() &&
+           phases_.phase().target.folder == 0) {
+      WEIR_TRY(phases_.Propose(
+          {.kind = log::Phase::Kind::kShown, .target = {mailbox_.id.cluster, mailbox_.id.folder}}));
+    }
     if (std::exchange(demoted_in_, term) != term)
       spdlog::warn("a secondary takes over, so this cluster is now read-only");
     return absl::OkStatus();
@@ -278,6 +287,7 @@ absl::StatusOr<uint64_t> Messenger::Ask(Duration patience, bool takes_no) {
       if (answer.nonce != nonce) continue;
       if (answer.point != 0) {
         answered_term_ = answer.role.term;
+        was_replaced_ = answer.is_for_another;
         return answer.point;
       }
       request.challenges.push_back(answer.challenge);

@@ -27,6 +27,8 @@ class Messenger {
   // Returns a point with all of the demoted primary's writes. The request ends with the call. The
   // backup tries again after a failure, which this waits for unless it `takes_no`.
   absl::StatusOr<uint64_t> Ask(Duration patience, bool takes_no);
+  // Whether that answer says that a backup into another folder had demoted it first.
+  bool was_replaced() const { return was_replaced_; }
   // Whether its backup has reported since that it was made writable again.
   bool IsAnswerVoid() const;
   // Succeeds if the notice names this cluster afterwards, and says whether it has yet to be heeded.
@@ -42,6 +44,7 @@ class Messenger {
   const std::string own_cluster_;
   WorkerPool& worker_pool_;
   uint64_t answered_term_ = 0;
+  bool was_replaced_ = false;
 };
 
 // The backup's end. It goes on until the worker pool stops, and only warns of any trouble.
