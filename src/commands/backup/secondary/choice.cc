@@ -74,7 +74,7 @@ absl::Status RefuseLaterWrites(const log::Phase& phase, const Survey& folder) {
 
 bool CanBuild(const log::Phase& phase, Epoch spoiled) {
   return !phase.point.empty() && spoiled == 0 && !phase.falls_back() &&
-         !(phase.kind == Kind::kLoading && phase.anew != 0);
+         (phase.kind != Kind::kLoading || phase.anew == 0);
 }
 
 std::optional<Load> ChooseLoad(const log::Phase& phase, Epoch spoiled, const Offer& offer) {

@@ -24,7 +24,7 @@ absl::Status AwaitAllKeys(const Folder& folder, Duration time, WorkerPool& worke
   for (const Instant end = Now() + time;;) {
     const absl::StatusOr<Catalog> catalog = Catalog::Read(folder);
     const absl::Status covers = catalog.ok() ? catalog->CheckCovers(Bounds{}) : catalog.status();
-    if (covers.ok()) return covers;
+    if (covers.ok()) return absl::OkStatus();
     if (Now() >= end) {
       return absl::FailedPreconditionError(std::string(covers.message()) +
                                            ", and a secondary needs a backup of all keys");

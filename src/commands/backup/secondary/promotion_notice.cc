@@ -178,7 +178,7 @@ class Listener {
     }
     if (!Has(request->challenges, answer_.challenge)) return absl::OkStatus();
     const Answer asked = answer_;
-    const absl::Status demoted = Demote(asked.role.term);
+    absl::Status demoted = Demote(asked.role.term);
     if (answer_.role.term != asked.role.term) return demoted;
     const absl::StatusOr<Point> point = demoted.ok() ? points_.Take() : demoted;
     WEIR_TRY(Publish({asked.role, asked.nonce, asked.challenge, point.ok() ? point->time : 0,
