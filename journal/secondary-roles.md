@@ -17,10 +17,10 @@ A higher rank alone would let a stale proposal win: a promotion decided on a sho
 
 A demotion is the exception, and needs no judge: nothing else can follow a writable phase, and every process derives the same one. So it reaches all other ranges while the first is closed.
 
-Every node reads the level and the hint with each renewal of its lease, and puts them back if etcd has lower ones. That costs a compute node two more reads of etcd a second, and a memory node one more every four seconds.
+Every node reads the level and the hint with each renewal of its lease, and puts them back if etcd has lower ones. A memory node also keeps the hint in a file, for an etcd that is lost while no node runs. That costs a compute node two more reads of etcd a second, and a memory node one more every four seconds.
 We did not found a range read-only whenever etcd lacks a hint. A cluster that never was a secondary has none either, and its recovery would end with a promotion that nobody expects.
 
-So a range without any copy is still founded writable if no range is served, and either etcd was lost while no node ran, or the cluster became read-only in the last second.
+So a range without any copy is still founded writable if all ranges are lost before the planner has written the hint: within its first look after the demotion, or while etcd is away.
 
 ## Expiry
 

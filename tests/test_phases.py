@@ -1,13 +1,16 @@
 """What the ranges of a secondary or demoted cluster do, whichever command leads them."""
 
 import contextlib
+import shutil
 import time
+from pathlib import Path
 
 import pytest
 import redis
 
 from admin import differences, everything, write
 from continuous import Backup, time_after
+from open_bugs import open_bug, promise
 from test_backup import refusal, total
 from test_last_copies import split_over_six_nodes
 from test_secondary import Following, assert_read_only, following_of, primary, shown_point
@@ -98,3 +101,33 @@ def test_a_demotion_reaches_the_other_ranges_while_the_first_is_out_of_service(n
     assert_read_only(cluster.patient(), "a")
     cluster.run("promote")
     assert cluster.patient().set("a", 1) and cluster.patient().set("z", 1)
+
+
+def test_it_stays_read_only_through_the_loss_of_all_copies_and_then_of_etcd(cluster):
+    def have_the_hint():
+        return all(Path(node["data_dir"], "files/node-phase").exists() for node in memory)
+
+    memory = cluster.nodes("memory")
+    cluster.run("demote")
+    wait_until(have_the_hint)
+    for node in memory:
+        cluster.kill(node["name"])
+    for node in memory:
+        shutil.rmtree(node["data_dir"])
+        cluster.start(node["name"])
+    wait_until(have_the_hint)
+    cluster.down()
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    for node in cluster.nodes("etcd") + memory + cluster.nodes("compute"):
+        cluster.start(node["name"])
+    wait_until(lambda: "accept-loss" in str(cluster.status()["problems"]))
+    cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")
+    assert_read_only(cluster.patient())
+
+
+@open_bug("a port does not know its cluster's role")
+def test_a_read_only_cluster_does_not_call_itself_master(cluster):
+    cluster.run("demote")
+    client = cluster.patient()
+    assert_read_only(client)
+    promise(client.info("replication")["role"] != "master", "INFO says master")

@@ -87,6 +87,8 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
     status = attempt();
   }
   WEIR_TRY(status);
+  // Before it answers, since a recovery may follow at once. The next renewal tries again.
+  if (membership->phase_.number != 0) membership->KeepLevelAndPhase().IgnoreError();
   const Options& joined = membership->options_;
   membership->lineage_keeper_.emplace(joined.etcd_endpoints, membership->participant(),
                                       joined.member.role, joined.on_retired);
@@ -216,6 +218,8 @@ absl::Status Membership::KeepLevelAndPhase() {
   ApplyAll({*hint}, state);
   if (state.phase.rank() >= phase_.rank()) {
     phase_ = state.phase;
+    if (phase_ != options_.stored_phase && options_.store_phase(phase_))
+      options_.stored_phase = phase_;
     return absl::OkStatus();
   }
   const Etcd::Entry known{kPhaseKey, ToValue(phase_)};

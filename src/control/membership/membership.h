@@ -45,6 +45,10 @@ class Membership {
     Duration patience = 10s;
     // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
     std::function<uint32_t()> stored_level = [] { return kFirstLevel; };
+    // The hint of the cluster's role that the node has stored, and how it stores a later one. That
+    // runs on the renewing thread, and is repeated until it returns true.
+    log::Phase stored_phase{};
+    std::function<bool(const log::Phase&)> store_phase = [](const log::Phase&) { return true; };
     // These must make the process stop, as a later process has its name, or as it has missed a
     // recovery. They run on any thread.
     std::function<void()> on_replaced = [] {};
@@ -112,7 +116,7 @@ class Membership {
   std::atomic<int64_t> revision_ = 1;
   std::atomic<Instant> renewal_began_ = Instant::min();
   std::atomic<uint32_t> level_ = kFirstLevel;
-  log::Phase phase_;  // The latest hint that etcd was seen to have.
+  log::Phase phase_ = options_.stored_phase;  // The latest hint that etcd was seen to have.
   Latch stop_;
   std::thread thread_;
 };

@@ -15,6 +15,7 @@
 #include "memory/node/folders.h"
 #include "memory/node/memory_budgets.h"
 #include "memory/node/reserve.h"
+#include "memory/node/stored_phase.h"
 #include "node/addresses.h"
 #include "node/descriptors.h"
 #include "node/loops.h"
@@ -144,6 +145,15 @@ class MemoryNode final : public Node {
     application.pair_id = folders_.pair_id();
     if (folders_.used()) application.lineage = folders_.lineage();
     application.stored_level = [this] { return folders_.level(); };
+    if (folders_.used()) {
+      absl::StatusOr<log::Phase> phase = LoadPhase(folders_.files());
+      WEIR_TRY(phase.status());
+      application.stored_phase = *std::move(phase);
+    }
+    application.store_phase = [this](const log::Phase& phase) {
+      return has_adopted_ && folders_.CheckPresent().ok() &&
+             StorePhase(folders_.files(), phase).ok();
+    };
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
@@ -229,6 +239,7 @@ class MemoryNode final : public Node {
 
   absl::Status Approve(const replica::Findings& findings) {
     WEIR_TRY(folders_.Adopt(findings));
+    has_adopted_ = true;
     const absl::Status saved =
         membership_->lineage_keeper().SaveBy(std::bind_front(&Folders::SaveLineage, &folders_));
     // No recovery names new folders, so they must have its record before they have anything else.
@@ -291,6 +302,7 @@ class MemoryNode final : public Node {
                            return service_->HasDiskTrouble() ? "its disk has failed, or hangs"
                                                              : readiness_->Obstacle();
                          }};
+  std::atomic<bool> has_adopted_ = false;  // The folders may be written to.
   std::unique_ptr<control::Membership> membership_;
   bool serving_ = false;
 };
