@@ -44,7 +44,8 @@ wire::Write AsSingleCall(wire::WriteBatch batch, const wire::WriteBatch::Item& i
           .unreached = std::move(batch.unreached),
           .overdue_us = {item.overdue_us},
           .insists = {item.insists},
-          .silence = {batch.silence}};
+          .silence = {batch.silence},
+          .sent_at = batch.sent_at};
 }
 
 // Of its Spread and its place in the Turns, whose tables grow by doubling.
@@ -171,6 +172,11 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   bool Prepare(Link& link, Needs& needs) override {
     WEIR_CHECK(fate_ != Fate::kUnknown);
     if (awaits_turn() && !TakeTurn()) return false;
+    // Its `sent_at` would be left out until the handshake has ended.
+    if (writes_.clock_offset_ != 0 && !link.caller().connected()) {
+      link.Connect();
+      return false;
+    }
     const bool is_dated = TryToDate(link);
     if (!in_doubt() && outlook_ == Outlook::kFenced) return GiveUpSoon();
     if (!is_dated || !writes_.FloorHasPassed(barrier_) ||
@@ -303,6 +309,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
 
   wire::WriteBatch Header() const {
     wire::WriteBatch batch{.client = writes_.client_, .lease_period = birth_.lease_period};
+    if (writes_.clock_offset_ != 0) batch.sent_at = {writes_.wall_time_ / (1ms / 1ns)};
     if (has_birth()) writes_.deadlines_->AddSilence(*in_flight_to(), batch);
     return batch;
   }

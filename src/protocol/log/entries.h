@@ -5,6 +5,8 @@
 
 namespace weir::log {
 
+inline constexpr uint32_t kDatesLevel = 4;
+
 // One of those in a record of Kind::kEntries. A record of Kind::kWrites has only the first kind.
 // Its mutations follow it.
 struct Entry {
@@ -15,6 +17,7 @@ struct Entry {
     kClose,  // Its mutations are the transaction's, if it has taken effect.
     kForget,
     kNumberedClose,  // How a kClose is stored that has its transaction's number.
+    kDated,          // Stored with `sent_at` before an entry that has one.
   };
 
   // Whether a state just behind it may show a transaction in part.
@@ -24,6 +27,7 @@ struct Entry {
   Write write;              // Of a kClose, only the count of mutations and the number.
   Fixed64 id;               // The intent that is closed, or whose delivery is forgotten.
   std::string_view bodies;  // A kOpen's encoded Intent. A kDecide's encoded Deliveries, as strings.
+  UnixMs sent_at = 0;  // If not 0, the feed gives this time, and not that of the write's number.
 };
 
 inline bool HoldsEntries(Kind kind) { return kind == Kind::kWrites || kind == Kind::kEntries; }

@@ -151,7 +151,8 @@ struct Time {
 struct Clear {
   Write write;  // Without mutations.
   Bounds keys;
-  WEIR_FIELDS(write, keys)
+  Since<15, UnixMs> sent_at{};  // As in an Entry, and so only from kDatesLevel on.
+  WEIR_FIELDS(write, keys, sent_at)
 };
 
 // Kind::kSplit: the keys from `key` on belong to a new range, whose log starts where this ends.

@@ -139,7 +139,8 @@ struct WriteBatch {
     return {.client = client,
             .lease_period = lease_period,
             .unreached = unreached,
-            .silence = {silence}};
+            .silence = {silence},
+            .sent_at = sent_at};
   }
 
   Fixed64 client;
@@ -147,7 +148,8 @@ struct WriteBatch {
   std::vector<std::string> unreached;
   std::optional<Silence> silence;
   std::string_view items;
-  WEIR_FIELDS(client, lease_period, unreached, silence, items)
+  Since<15, UnixMs, IfUnknown::kOmit> sent_at{};
+  WEIR_FIELDS(client, lease_period, unreached, silence, items, sent_at)
 };
 
 // Lookups in any ranges.

@@ -137,8 +137,10 @@ struct Write {
   // Goes with `unreached`. If the range has had no quorum without those at any time since this
   // began, the write is due when it says. A lane of wire version 13 refuses it while it has none.
   Since<14, std::optional<Silence>, IfUnknown::kOmit> silence;
+  // The client's wall time, if a horizon has pushed its numbers ahead of that. It dates the write.
+  Since<15, UnixMs, IfUnknown::kOmit> sent_at{};
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn, unreached, overdue_us, insists, silence)
+              lease_period, deadline, withdrawn, unreached, overdue_us, insists, silence, sent_at)
 };
 
 // Reads the lane's clock. Only a lane of wire version 13 heeds the fields, and moves the deadline

@@ -53,11 +53,12 @@ class Storable {
   void Sample(std::string_view name, const std::string& bytes) {
     schema_.lines.insert(fmt::format("sample of {}: {}", name, absl::BytesToHexString(bytes)));
   }
+  void Drop(const std::string& start) {
+    std::erase_if(schema_.lines, [&](const std::string& line) { return line.starts_with(start); });
+  }
   // An enum has all its values unless this takes one out.
   void Needs(uint32_t level, const std::string& enumerator) {
-    if (level_ >= level) return;
-    std::erase_if(schema_.lines,
-                  [&](const std::string& line) { return line.starts_with(enumerator + " = "); });
+    if (level_ < level) Drop(enumerator + " = ");
   }
 
   log::RangeState State() const {
@@ -133,11 +134,9 @@ class Storable {
     } else {
       // So is a doubt in the record of a clean stop. That release then finds it damaged, and takes
       // the stop for clean all the same.
-      std::erase_if(schema_.lines, [](const std::string& line) {
-        return line.starts_with("wire::DiskDoubt ") ||
-               line.starts_with("wire::Continuity since 14") ||
-               line.starts_with("replica::CleanStop since 14");
-      });
+      for (const char* start :
+           {"wire::DiskDoubt ", "wire::Continuity since 14", "replica::CleanStop since 14"})
+        Drop(start);
     }
     Needs(store::kPackingLevel, "store::Section::kPackedSizes");
     Needs(log::kSecondaryLevel, "log::Kind::kPhase");
@@ -147,6 +146,7 @@ class Storable {
       state.secondary.phase.number = 1;
       Sample("range state with a phase", state.Serialize());
     }
+    if (level_ < log::kDatesLevel) Drop("log::Clear since 15");
     Needs(log::kTransactionsLevel, "log::Kind::kEntries");
     if (level_ >= log::kTransactionsLevel) AddTransactions();
   }
@@ -163,6 +163,7 @@ class Storable {
     using enum log::Entry::Kind;
     for (const log::Entry::Kind kind : {kWrite, kDecide, kOpen, kClose, kForget})
       coder.Put(entries, {.kind = kind, .write = {1, 300}, .id = 2, .bodies = "bodies"});
+    coder.Put(entries, {.write = {1, 301}, .sent_at = 3});
     Sample("entries", std::string(entries.view()));
     const client::FeedCursor cursor{.parts = {{{"a", "b"}, {1, 2, 3}, 4}}, .goal = "goal"};
     Sample("feed cursor inside a batch", cursor.Text());

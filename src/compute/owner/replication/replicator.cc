@@ -107,7 +107,7 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
 }
 
 void Replicator::AppendEntry(const log::Entry& entry, std::span<const log::Mutation> mutations) {
-  const bool is_plain = entry.kind == log::Entry::Kind::kWrite;
+  const bool is_plain = entry.kind == log::Entry::Kind::kWrite && entry.sent_at == 0;
   if (!is_plain && coder_.record_kind() == log::Kind::kWrites) CloseWrites();
   if (writes_.empty()) {
     coder_ = log::EntryCoder(is_plain ? log::Kind::kWrites : log::Kind::kEntries);

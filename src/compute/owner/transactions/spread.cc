@@ -138,7 +138,8 @@ void Spread::PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& 
     if (effect.failure == wire::Failure::kNone && step->kind == Kind::kAdd && is_shared(step->key))
       wire::EncodeOperation(out, *step);
   }
-  if (out.size() == size_before) wire::EncodeOperation(out, {.key = KeyOf(part)});
+  if (out.size() == size_before || sent_at_ != 0)
+    wire::EncodeOperation(out, {.key = KeyOf(part), .watch = sent_at_});
 }
 
 void Spread::DropParts(Effect& effect) const {

@@ -29,6 +29,9 @@ class Spread {
   std::span<const Operation> steps() const { return std::span(steps_).first(step_count_); }
   std::span<const Operation> home_steps() const { return std::span(steps_).subspan(step_count_); }
 
+  // See wire::Write. Its Finishes pass that on.
+  void set_sent_at(UnixMs sent_at) { sent_at_ = sent_at; }
+
   size_t part_count() const { return parts_.size(); }
   std::string_view KeyOf(size_t part) const { return StepsOf(part).front()->key; }
   // The operations of its Prepare.
@@ -75,6 +78,7 @@ class Spread {
   std::vector<Operation> steps_;  // All, and then the home's again.
   uint32_t step_count_ = 0;
   bool may_skip_ = false;
+  UnixMs sent_at_ = 0;
   bool has_deadlines_ = false;
   absl::InlinedVector<Part, 4> parts_;
   absl::InlinedVector<const Operation*, 4> by_part_;
@@ -89,5 +93,10 @@ bool IsValid(const wire::IntentCall& call, std::span<const Operation> steps);
 // time has reached its deadline.
 void PutVote(std::span<const Operation> steps, const Values& values, const Demand& demand,
              Watches& watches, UnixMs logged_time, Buffer& out);
+
+// Of a Finish's transaction. A last step that does nothing has it.
+inline UnixMs SentAtIn(std::span<const Operation> steps) {
+  return steps.back().kind == Operation::Kind::kRead ? steps.back().watch : 0;
+}
 
 }  // namespace weir::owner

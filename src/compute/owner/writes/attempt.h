@@ -27,6 +27,7 @@ struct AttemptFields {
   uint64_t number = 0;
   uint64_t floor_distance = 0;
   uint64_t after_distance = 0;
+  UnixMs sent_at = 0;
   uint64_t party = 0;  // Among those of all clients.
   std::string_view operations;
   std::span<const Operation> steps;  // All of one group.
@@ -50,6 +51,7 @@ struct Attempt : AttemptFields {
              .number = request.number,
              .floor_distance = request.floor_distance,
              .after_distance = request.after_distance,
+             .sent_at = request.sent_at.value,
              .party = request.client + request.party,
              .operations = request.operations,
              .steps = steps,
@@ -66,6 +68,7 @@ struct Attempt : AttemptFields {
          .client = call.client,
          .number = call.number,
          .floor_distance = call.floor_distance,
+         .sent_at = call.kind == wire::IntentCall::Kind::kFinish ? SentAtIn(steps) : 0,
          .party = call.party,
          .operations = encoded,
          .steps = steps,
@@ -81,6 +84,7 @@ struct Attempt : AttemptFields {
                          .floor_distance = floor_distance,
                          .party = party,
                          .sender = sender});
+    across->set_sent_at(sent_at);
     operations = across->operations();
     steps = across->home_steps();
   }

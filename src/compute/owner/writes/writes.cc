@@ -75,6 +75,10 @@ bool NamesDeadlineBetween(std::span<const Operation> operations, UnixMs now, Uni
                                   });
 }
 
+UnixMs DateToLog(const Attempt& write, const Replicator& log) {
+  return write.sent_at != 0 && log.state().level >= log::kDatesLevel ? write.sent_at : 0;
+}
+
 uint64_t GroupNameOf(const Attempt& write) {
   return write.first_key().HashOf(GroupOf(write.steps.front().key));
 }
@@ -403,7 +407,8 @@ void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
                  std::string_view outcomes, KeyStates::Reading* reading) {
   if (!mutations.empty()) CheckMayLand(write, mutations.front().key);
   const log::Entry entry{.write = {write.client, write.number, write.floor_distance, outcomes,
-                                   static_cast<uint32_t>(mutations.size())}};
+                                   static_cast<uint32_t>(mutations.size())},
+                         .sent_at = mutations.empty() ? 0 : DateToLog(write, log_)};
   write.is_linked() ? LogLinked(write, entry, mutations) : log_.AppendEntry(entry, mutations);
   keys_.OnLogged(mutations, write.first_key(), log_.appended(), reading);
   for (const log::Mutation& mutation : mutations) {
@@ -424,9 +429,10 @@ void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
 void Writes::LogClear(Attempt& write, const Effect& effect) {
   CheckMayLand(write, effect.cleared->start);
   const std::string_view outcomes = effect.outcomes.view();
-  log_.Append(
-      log::Kind::kClear,
-      log::Clear{{write.client, write.number, write.floor_distance, outcomes}, *effect.cleared});
+  log_.Append(log::Kind::kClear,
+              log::Clear{{write.client, write.number, write.floor_distance, outcomes},
+                         *effect.cleared,
+                         {DateToLog(write, log_)}});
   keys_.OnCleared(*effect.cleared, log_.appended());
   uses_.OnLogged(std::move(write.place), log_.appended());
   logged.Add();

@@ -59,9 +59,10 @@ class ChangeFinder {
     return count_ >= read_.count_wanted || found_.entries.size() >= read_.size_wanted;
   }
 
-  // A write's number follows its client's clock.
-  int64_t TimeOf(const log::Write& write) const {
-    return read_.wants_times.value ? static_cast<int64_t>(write.number / (1ms / 1ns)) : 0;
+  // A write's number follows its client's clock, unless the write has a date.
+  int64_t TimeOf(const log::Write& write, UnixMs sent_at) const {
+    const UnixMs time = sent_at != 0 ? sent_at : write.number / (1ms / 1ns);
+    return read_.wants_times.value ? static_cast<int64_t>(time) : 0;
   }
 
   void Add(const Change& change, bool is_first = true) {
@@ -93,7 +94,7 @@ class ChangeFinder {
              .key = mutation.key,
              .value = mutation.value.value_or(""),
              .expires_at_ms = static_cast<int64_t>(mutation.deadline),
-             .written_at_ms = TimeOf(entry.write)},
+             .written_at_ms = TimeOf(entry.write, entry.sent_at)},
             std::exchange(is_first, false));
       }
     }
@@ -123,7 +124,7 @@ class ChangeFinder {
     Add({.kind = Change::Kind::kEraseRange,
          .key = keys.start,
          .end = keys.end,
-         .written_at_ms = TimeOf(clear.write)});
+         .written_at_ms = TimeOf(clear.write, clear.sent_at.value)});
     return Step::kGoOn;
   }
 
