@@ -44,7 +44,6 @@ struct Lineage {
   bool Includes(const Lineage& other) const;
   // Each has a recovery that the other lacks.
   bool IsRivalOf(const Lineage& other) const { return !Includes(other) && !other.Includes(*this); }
-  bool IsOfClone() const { return !recoveries.empty() && recoveries.begin()->epoch == 0; }
   // Whether the other belongs to a clone that this one does not. A lost recovery is put back, but
   // that never is.
   bool LacksCloningOf(const Lineage& other) const;

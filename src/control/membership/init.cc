@@ -85,8 +85,7 @@ absl::Status CheckNoneKnowsMore(const ClusterState& state, const ClusterRecord& 
 absl::Status MakeClone(const ClusterState& state, Inited& plan) {
   if (plan.deed == Inited::Deed::kFounded)
     return UseFolder("etcd holds no cluster to clone", "a copy of a memory node");
-  // Both are the clone's own, so this is a repeat. A clone of a clone needs an empty etcd.
-  if (state.HoldsCluster() && state.record->lineage.IsOfClone()) return absl::OkStatus();
+  // An earlier entry may be the original's own, so a repeat adds another.
   if (!state.leases.empty()) {
     return absl::FailedPreconditionError(fmt::format(
         "{} runs beside this etcd, or did a few seconds ago; a clone needs an etcd of its own",

@@ -103,7 +103,9 @@ TEST_F(InitTest, ANodeOfACloneBringsNoRecoveryToTheOriginal) {
   const ClusterRecord original{.id = "old"};
   EXPECT_THAT(Refusal({.clone = true}), HasSubstr("no cluster to clone"));
   ClusterRecord clone = Run({.folders = {original}, .clone = true}).value().record;
-  EXPECT_EQ(Run({.folders = {original}, .clone = true}).value().deed, kNone);
+  // This etcd may as well be a copy of that clone's.
+  const ClusterRecord second = Run({.folders = {original}, .clone = true}).value().record;
+  EXPECT_TRUE(clone.lineage.LacksCloningOf(second.lineage));
   EXPECT_TRUE(Start("m0", original).get().ok());
   clone.lineage.Add({kEpochLeap, 7}, {{"m1"}});
 
