@@ -58,6 +58,21 @@ def test_the_operator_vouches_for_the_disks_and_nothing_is_given_up(new_cluster,
         assert everything(cluster.patient()) == rows
 
 
+def test_declaring_a_node_lost_advises_no_loss_where_vouching_is_enough(cluster):
+    cluster.patient().set("key", "value")
+    for name in ALL:
+        cluster.kill(name)
+    call_etcd(cluster, "deleterange", "journals")
+    for name in ALL[:-1]:
+        cluster.start(name)
+    wait_until(lambda: "recover --trust-disks" in str(cluster.status()["problems"]))
+    done = cluster.run("node", "lost", ALL[-1])
+    said = done.stdout + done.stderr
+    assert "recover --trust-disks" in said and "--accept-loss" not in said
+    cluster.run("recover", "--trust-disks")
+    assert cluster.patient().get("key") == b"value"
+
+
 def test_nodes_that_lack_their_marks_in_turn_need_no_operator(cluster):
     rows = fill_four_ranges(cluster)
     for name in NAMES:

@@ -93,6 +93,20 @@ def test_after_a_power_cut_the_status_names_an_awaited_witness(new_cluster):
     assert cluster.patient().get("key") == b"old"
 
 
+def test_a_copys_node_is_declared_lost_while_the_witness_is_down_too(new_cluster):
+    cluster = new_cluster
+    members, (witness,) = start(cluster, memory=4)
+    for name in reversed(names(cluster)):
+        cluster.kill(name)
+    for name in names(cluster):
+        if name not in (members[0], witness):
+            cluster.start(name)
+    said = cluster.run("node", "lost", members[0])
+    assert f"back or declared lost: {witness}" in said.stdout + said.stderr
+    cluster.run("node", "lost", witness)
+    assert cluster.patient().get("key") == b"old"
+
+
 def test_a_drain_waits_for_the_notes_of_a_joined_range(new_cluster):
     cluster = new_cluster
     members, _ = start(cluster, memory=6)

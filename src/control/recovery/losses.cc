@@ -114,10 +114,13 @@ struct Dependents {
       const bool last_owner = view.served == nullptr && view.route.owner.node == node;
       if (!MayHold(node, view, closure) && !last_owner) continue;
       if (closure) {
-        ++closed;
+        ++(closure->awaits_trust ? unvouched : closed);
       } else if (const auto silent = SearchAwaits(view, console.state(), console.survey());
                  !silent.empty()) {
         awaited = silent;
+      } else if (const auto away = AwaitedWitnesses(view, console.state(), console.survey());
+                 !away.empty()) {
+        witnesses.insert(away.begin(), away.end());
       } else if (view.IsHeldUp()) {
         ++held_up;
       } else if (!view.HasQuorum()) {
@@ -133,11 +136,13 @@ struct Dependents {
   }
 
   size_t closed = 0;
+  size_t unvouched = 0;
   size_t held_up = 0;
   size_t homeless = 0;
   size_t moving = 0;
   bool copying = false;
   std::vector<std::string> awaited;
+  std::set<std::string> witnesses;
 };
 
 void TellWhatIsLeft(const Access& access, const std::string& node, const Dependents& left,
@@ -157,6 +162,16 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("Too few copies can vote in {}. Bring back the others, or run: {}",
                      CountRanges(left.closed), Command("recover --accept-loss", access.local_dir)));
   }
+  if (left.unvouched > 0) {
+    tell(fmt::format(
+        "Nothing shows that the other disks of {} are not old ones. If none was put back from a "
+        "snapshot or backup, run: {}",
+        CountRanges(left.unvouched), Command("recover --trust-disks", access.local_dir)));
+  }
+  if (!left.witnesses.empty()) {
+    tell(fmt::format("Some of its ranges reopen once their witnesses are back or declared lost: {}",
+                     fmt::join(left.witnesses, ", ")));
+  }
   if (left.held_up > 0) {
     tell(fmt::format(
         "A copy from before a split is kept for its upper keys, and holds up {}. See: {}",
@@ -166,7 +181,8 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("Its ranges reopen once all but one of {} are back or declared lost.",
                      fmt::join(left.awaited, ", ")));
   }
-  if (left.homeless + left.closed + left.held_up == 0 && left.awaited.empty() && !gap)
+  if (left.homeless + left.closed + left.unvouched + left.held_up == 0 && left.awaited.empty() &&
+      left.witnesses.empty() && !gap)
     tell(fmt::format("No range needs {} any more.", node));
 }
 
