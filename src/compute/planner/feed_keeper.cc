@@ -9,6 +9,9 @@ namespace {
 
 using rpc::Code;
 
+// The status of release 0.5 wants each file whole on three nodes, and not just each position.
+constexpr uint32_t kPositionsLevel = 4;
+
 constexpr Duration kRest = 1s;
 // After a pass that found nothing to copy, it rests this many times as long as that took.
 constexpr int kIdleRestFactor = 50;
@@ -53,8 +56,10 @@ void FeedKeeper::Look(const ClusterState& state, const Survey& survey) {
   if (!nodes_) nodes_.emplace(loop_);
   members_ = state.members;
   listing_since_ = now;
-  const FeedListing kind =
-      draining || !is_repaired_ || wants_files_ ? FeedListing::kFiles : FeedListing::kMerged;
+  const bool may_go_back = !state.record || state.record->level < kPositionsLevel;
+  const FeedListing kind = draining || !is_repaired_ || wants_files_ || may_go_back
+                               ? FeedListing::kFiles
+                               : FeedListing::kMerged;
   ListFeedLogs(*nodes_, state, survey, kind,
                [this, kind](FeedLogs logs) { Plan(std::move(logs), kind); });
 }
