@@ -156,8 +156,7 @@ void Reconfigurer::OnSetApplied(const Follower& follower, const wire::Ticket& ti
   const bool one_leaves = log_.range().replicas.size() > wire::kReplicaCount;
   if (!one_leaves || follower.marked() >= log_.urgent()) return count();
   const auto on_answer = [count](const auto& result) {
-    // Release 0.3.0 cannot be asked.
-    if (result.ok() || result.code == rpc::Code::kUnsupported) count();
+    if (result.ok()) count();
   };
   follower.peer().calls().Call(wire::LeaveMark{ticket}, apply_calls_.Guard(on_answer));
 }
