@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/hash.h"
+#include "memory/replica/clock/clock_keeper.h"
 #include "memory/replica/inventory.h"
 #include "memory/replica/reads/read_checks.h"
 #include "memory/replica/restart/recovery.h"
@@ -111,6 +112,11 @@ CallServer::CallServer(Node& node, io::Loop& loop)
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
   node.summons_relay.ServeOn(loop, server_);
   node.steady_time.ServeOn(loop, server_);
+  server_.Handle<wire::AcceptClock>([this](ReplyTo to, const wire::AcceptClock& request) {
+    if (!node_.steady_time.Accept(loop_, request.wall_time))
+      return server_.Fail(to, Code::kInvalid, "its clock differs from the operator's");
+    SaveAndReply(to, [this] { return TryToSaveTime(node_); });
+  });
   node.notes.ServeOn(node, loop, server_);
   server_.ShedUnderOverload(loop);
 }

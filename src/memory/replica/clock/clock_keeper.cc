@@ -91,16 +91,20 @@ void ClockKeeper::EndRound() {
   begin_timer_.After(SteadyTime::kPeriod - kRoundLengthMax);
 }
 
-// A failure, as on a full device, leaves an older time. That makes keys late at worst.
 void ClockKeeper::Save(Duration time) {
   if (abs(time - saved_) < kSaveStep || offloader_.size() > 0) return;
   saved_ = time;
   offloader_.Run(
-      node_.environment.flushers,
-      [&environment = node_.environment, time] {
-        return SaveSteadyTime(environment.files, time, environment.level(), environment.run);
-      },
+      node_.environment.flushers, [&node = node_] { return TryToSaveTime(node); },
       [](const absl::Status& /*saved*/) {});
+}
+
+absl::Status TryToSaveTime(Node& node) {
+  const Environment& environment = node.environment;
+  node.steady_time.SaveBy([&](Duration time) {
+    SaveSteadyTime(environment.files, time, environment.level(), environment.run).IgnoreError();
+  });
+  return absl::OkStatus();
 }
 
 }  // namespace weir::replica

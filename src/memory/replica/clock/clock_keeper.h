@@ -12,6 +12,9 @@
 
 namespace weir::replica {
 
+// Blocks. A failure, as on a full device, leaves an older time. That makes keys late at worst.
+absl::Status TryToSaveTime(Node& node);
+
 // Keeps a node's steady time with its peers' and on its disk. Once a second it asks a few other
 // memory nodes, however many there are. It stays with those that answer, and draws others for the
 // rest.

@@ -39,12 +39,6 @@ void SteadyTime::ServeOn(const io::Loop& loop, rpc::Server& server) {
       [this, &loop, &server](rpc::ReplyTo to, const wire::ReadClock& /*request*/) {
         server.Reply(to, Read(loop));
       });
-  server.Handle<wire::AcceptClock>(
-      [this, &loop, &server](rpc::ReplyTo to, const wire::AcceptClock& request) {
-        Accept(loop, request.wall_time)
-            ? server.Reply(to, rpc::Done{})
-            : server.Fail(to, rpc::Code::kInvalid, "its clock differs from the operator's");
-      });
 }
 
 void SteadyTime::Advance(const io::Loop& loop) {
@@ -116,6 +110,14 @@ bool SteadyTime::Accept(const io::Loop& loop, uint64_t operators_time) {
   basis_ = TimeBasis::kKept;
   follows_from_ = uptime_ + kAcceptPause;
   return true;
+}
+
+void SteadyTime::SaveBy(absl::FunctionRef<void(Duration)> save) {
+  const std::lock_guard turn(save_mutex_);
+  std::unique_lock lock(mutex_);
+  const Duration time = time_;
+  lock.unlock();
+  save(time);
 }
 
 }  // namespace weir::replica

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <mutex>
 #include <optional>
 #include <span>
@@ -34,7 +36,7 @@ class SteadyTime {
 
   // Comes before any other call.
   void Resume(const io::Loop& loop, std::optional<Duration> saved);
-  // The calls of protocol/wire/clock_calls.h.
+  // wire::ReadClock.
   void ServeOn(const io::Loop& loop, rpc::Server& server);
   wire::ReadClock::Reply Read(const io::Loop& loop);
   // As of the last other call.
@@ -45,10 +47,13 @@ class SteadyTime {
   void Follow(const io::Loop& loop, std::span<const Sample> samples, bool holds_copies);
   // See wire::AcceptClock. False if it is refused.
   bool Accept(const io::Loop& loop, uint64_t operators_time);
+  // Gives `save` the time as of the last other call. Saves take turns, so none undoes a later one.
+  void SaveBy(absl::FunctionRef<void(Duration)> save);
 
  private:
   void Advance(const io::Loop& loop);
 
+  std::mutex save_mutex_;
   std::mutex mutex_;
   Duration time_{};
   // The two clocks, when the time was last advanced.

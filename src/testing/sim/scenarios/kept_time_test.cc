@@ -63,6 +63,20 @@ class KeptTime : public Scenario {
   Scene scene{6};
 };
 
+TEST_F(KeptTime, TheOperatorsWordOutlastsACrashRightAfterIt) {
+  ASSERT_EQ(Set("lock", 1h), Code::kOk);
+  for (size_t index = 0; index < 6; ++index) {
+    scene.memory(index).host().wall_offset = 2h;
+    const wire::AcceptClock accept{(kWallTimeAtStart + scene.now() + 2h).count()};
+    ASSERT_EQ(scene.AskMemory(index, accept), rpc::Code::kOk);
+    scene.memory(index).Kill();
+  }
+  for (size_t index = 0; index < 6; ++index) scene.memory(index).Start();
+  scene.Pass(10s);
+  EXPECT_EQ(scene.Get("lock"), "no value");
+  ExpectALockToLastItsTime();
+}
+
 TEST_F(KeptTime, ARollingRestartDelaysNoKey) {
   ASSERT_EQ(Set("session", 24h), Code::kOk);
   scene.Pass(40s);
