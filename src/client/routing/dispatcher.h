@@ -100,6 +100,12 @@ class Dispatcher {
     if (in_flight_count_ < pending_call_count_ && pending_call.frame_ == nullptr) Wake();
   }
 
+  void Unpark(PendingCall& pending_call) {
+    pending_call.is_parked_ = false;
+    Wait(pending_call);
+    Wake();
+  }
+
   Locator& locator() { return locator_; }
 
  private:
@@ -117,7 +123,7 @@ class Dispatcher {
   void ReviewAttempt(PendingCall& pending_call, bool suspect, bool is_arriving);
   void Review(PendingCall& pending_call);
   void Wait(PendingCall& pending_call) {
-    waiting_.emplace_back(pending_call.serial_, &pending_call);
+    if (!pending_call.is_parked_) waiting_.emplace_back(pending_call.serial_, &pending_call);
   }
   void TrySend(PendingCall& pending_call, Path& path);
   void TrySend(PendingCall& pending_call, Target target);

@@ -102,7 +102,9 @@ class PendingCall {
   bool waits_for_bulk_ = false;
   // It is given up rather than sent again. A patience is only for how long to try, never for
   // safety.
-  bool is_spent_ = false;
+  bool is_spent_ : 1 = false;
+  // Prepare() may set it as it fails. No review then looks at it until Dispatcher::Unpark().
+  bool is_parked_ : 1 = false;
 
  private:
   friend class Dispatcher;

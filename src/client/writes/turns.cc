@@ -47,6 +47,7 @@ bool Turns::TryToBegin(Serial serial) {
     line.waiting.pop_front();
     line.chain = member.chain;
     ++line.begun_count;
+    NoteFirstOf(line);
   }
   return member.has_begun = true;
 }
@@ -63,6 +64,7 @@ bool Turns::Remove(Serial serial) {
       lines_.erase(named);
     } else {
       frees_any |= line.begun_count == 0 || !member.has_begun;
+      NoteFirstOf(line);
     }
   }
   if (--parties_.at(member.party).member_count == 0) parties_.erase(member.party);
@@ -78,8 +80,22 @@ bool Turns::OnUnchained(Serial serial, std::optional<Serial> before) {
     const auto member = members_.find(follower);
     if (member == members_.end()) continue;
     before ? followers_[*before].push_back(follower) : void(--member->second.followed_count);
+    if (!before) candidates_.push_back(follower);
   }
   return !before;
+}
+
+void Turns::NoteFirstOf(const Line& line) {
+  if (!line.waiting.empty()) candidates_.push_back(line.waiting.front());
+}
+
+std::optional<std::pair<uint64_t, Turns::Serial>> Turns::TakeCandidate() {
+  while (!candidates_.empty()) {
+    const auto member = members_.find(candidates_.back());
+    candidates_.pop_back();
+    if (member != members_.end()) return std::pair(member->second.party, member->first);
+  }
+  return std::nullopt;
 }
 
 void Turns::NoteProgress(uint64_t party, Instant now) {

@@ -6,6 +6,7 @@
 #include <list>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/base/types.h"
 
@@ -34,6 +35,8 @@ class Turns {
   bool Remove(Serial serial);
   // For every write that leaves a chain while this is not empty, with the one before it there.
   bool OnUnchained(Serial serial, std::optional<Serial> before);
+  // One of the writes that those three may have enabled to begin, with its party.
+  std::optional<std::pair<uint64_t, Serial>> TakeCandidate();
 
   // A write may wait for as long as its party's other writes in the lines keep succeeding.
   void NoteProgress(uint64_t party, Instant now);
@@ -61,6 +64,9 @@ class Turns {
     Instant progress = Instant::min();
   };
 
+  void NoteFirstOf(const Line& line);
+
+  std::vector<Serial> candidates_;
   absl::flat_hash_map<uint64_t, Line> lines_;
   absl::flat_hash_map<Serial, Member> members_;
   absl::flat_hash_map<uint64_t, Party> parties_;

@@ -1,4 +1,5 @@
 #include "client/test_cluster.h"
+#include "common/base/counter.h"
 
 namespace weir::client::test {
 namespace {
@@ -130,6 +131,29 @@ TEST_F(TurnsTest, ALongRowIsNotRefusedWhileItMoves) {
   for (int i = 0; i < 400; ++i) PutAll({std::to_string(i), std::to_string(i + 1)}, "v");
   EXPECT_EQ(Await(answers.back()), kOk);
   EXPECT_GT(answers.back().wait, 7s);
+}
+
+TEST_F(TurnsTest, ALongRowIsNotLookedAtAgainAndAgain) {
+  const auto all = Counter::All();
+  const Counter& looks =
+      **std::ranges::find(all, "weir_client_reviewed_calls_total", &Counter::name);
+  const uint64_t before = looks.value();
+  script = [&](const Call& call) { After(1ms, [call] { call.Serve(); }); };
+  for (int i = 0; i < 2000; ++i) PutAll({std::to_string(i), std::to_string(i + 1)}, "v");
+  EXPECT_EQ(Await(answers.back()), kOk);
+  EXPECT_LT(looks.value() - before, 20 * answers.size());
+}
+
+TEST_F(TurnsTest, ARowThatStopsMovingIsRefusedTogether) {
+  script = [&](const Call& call) {
+    applied.size() < 20 ? After(1ms, [call] { call.Serve(); }) : call.Fail(Code::kRetry);
+  };
+  for (int i = 0; i < 50; ++i) PutAll({std::to_string(i), std::to_string(i + 1)}, "v");
+  Drain();
+  for (size_t i = 0; i < answers.size(); ++i) {
+    EXPECT_EQ(answers[i].code, i < 10 ? kOk : kBusy);
+    EXPECT_LT(answers[i].wait, 1200ms);
+  }
 }
 
 TEST_F(TurnsTest, ARowThatStandsIsRefusedTogether) {

@@ -16,6 +16,8 @@ using rpc::Code;
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
 constexpr Duration kProlongationMax = 20s;
+// A party's lines stand still if none of their writes has succeeded for so long.
+constexpr Duration kStallTime = kRefusedPatience / 4;
 // A write gets a new number before it is sent, if it may and its own is older.
 constexpr Duration kNumberAgeMax = wire::Write::kHorizonLag / 6;
 
@@ -197,17 +199,23 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     return true;
   }
 
-  bool TakeTurn() {
+  void CountPatienceFromProgress() {
     const Instant progress = writes_.turns_.ProgressOf(party_);
     if (progress > began_ && patience_.waiting != 0ns) {
       patience_ = {std::max(patience_.waiting, progress - began_ + kRefusedPatience),
                    std::max(patience_.total, progress - began_ + kUncertainPatience)};
     }
+  }
+
+  bool TakeTurn() {
+    CountPatienceFromProgress();
     if (!writes_.turns_.TryToBegin(turn_)) {
       Prolong();
+      writes_.ParkIfMoving(*this);
       return false;
     }
     writes_.Join(*this);
+    writes_.BeginParked();
     return true;
   }
 
@@ -540,6 +548,40 @@ void Writes::FollowChainsOf(uint64_t group, const Write& write) {
   }
 }
 
+void Writes::ParkIfMoving(Write& write) {
+  if (turns_.ProgressOf(write.party_) <= loop_.now() - kStallTime) return;
+  write.is_parked_ = true;
+  parked_[write.party_][write.turn_] = &write;
+  parked_timer_.Within(kStallTime);
+}
+
+void Writes::BeginParked() {
+  while (const auto candidate = turns_.TakeCandidate()) {
+    const auto& [party, turn] = *candidate;
+    const auto parked = parked_.find(party);
+    if (parked == parked_.end() || !parked->second.contains(turn) || !turns_.TryToBegin(turn))
+      continue;
+    Write& write = *parked->second.extract(turn).mapped();
+    if (parked->second.empty()) parked_.erase(parked);
+    write.CountPatienceFromProgress();
+    Join(write);
+    dispatcher_.Unpark(write);
+  }
+}
+
+void Writes::UnparkStalled() {
+  for (auto next = parked_.begin(); next != parked_.end();) {
+    const auto parked = next++;
+    if (turns_.ProgressOf(parked->first) > loop_.now() - kStallTime) continue;
+    for (const auto& [turn, write] : parked->second) {
+      write->CountPatienceFromProgress();
+      dispatcher_.Unpark(*write);
+    }
+    parked_.erase(parked);
+  }
+  if (!parked_.empty()) parked_timer_.Within(kStallTime);
+}
+
 void Writes::Join(Write& write) {
   // After a burst the table would stay too sparse for the cache.
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
@@ -683,6 +725,7 @@ void Writes::Remove(Write& write) {
   if (!write.awaits_turn()) Unchain(write);
   if (write.turn_ != 0 && turns_.Remove(write.turn_)) dispatcher_.Wake();
   unresolved_.Remove(write.place_);
+  BeginParked();
 }
 
 void Writes::Unchain(Write& write) {

@@ -58,6 +58,11 @@ class Writes {
   // False if it needs no turn.
   bool LineUp(Write& write);
   void FollowChainsOf(uint64_t group, const Write& write);
+  // While its party's lines move, a write that awaits its turn is kept from the dispatcher's
+  // reviews, whose work would else grow with the square of a batch.
+  void ParkIfMoving(Write& write);
+  void BeginParked();
+  void UnparkStalled();
   // Numbers the write, and adds it to its chain.
   void Join(Write& write);
   // Before the write joins its chain.
@@ -102,6 +107,8 @@ class Writes {
   absl::flat_hash_map<RangeId, uint64_t> recoveries_;
   bool any_awaits_branch_ = false;
   Turns turns_;
+  absl::flat_hash_map<uint64_t, absl::flat_hash_map<Turns::Serial, Write*>> parked_;  // By party.
+  io::Timer parked_timer_{loop_, [this] { UnparkStalled(); }};
   // The highest numbers that have ended as unknown.
   uint64_t last_unknown_ = 0;
   uint64_t last_unknown_erase_ = 0;

@@ -1,0 +1,11 @@
+# A C++ batch of dependent transfers crawls
+
+**Found by** a model tester.
+
+**How it showed.** One party issued a batch of transfers among ten accounts. The rate fell from 960 a second with 500 of them to 18 with 200,000.
+
+**Cause.** Each write that ended woke a review of all that waited for their turn, and the dispatcher then paused for 500 ns for each that it had looked at.
+
+**Fix.** While a party's lines move, its waiting writes are kept out of the reviews, and the lines name those that may begin. If none succeeds for 250 ms, they return, so that their patience ends as before.
+
+**Tests.** `TurnsTest.ALongRowIsNotLookedAtAgainAndAgain` counts the looks, and `ARowThatStopsMovingIsRefusedTogether` checks the patience.
