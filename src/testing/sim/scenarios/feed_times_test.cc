@@ -20,7 +20,14 @@ class FeedTimes : public Scenario {
   }
   int64_t WallMs() const { return (kWallTimeAtStart + scene_.now()) / 1ms; }
 
-  Scene scene_{3};
+  static Settings RoomySettings() {
+    Settings settings = Scene::SettingsFor(3, /*ack_disk=*/true, 1);
+    settings.replica = {.memtable_size = 8 * kMiB, .journal_size = 64 * kMiB};
+    settings.arena = {.budget = 64 * kMiB, .log_budget = 32 * kMiB};
+    return settings;
+  }
+
+  Scene scene_{RoomySettings()};
   bool done_ = false;
 };
 
