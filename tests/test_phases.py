@@ -87,6 +87,7 @@ def test_a_load_takes_any_number_of_range_deletes_and_ends_the_feed(primary, clu
         reader.execute_command("FEED", "READ", cursor)
 
 
+@pytest.mark.injects_faults
 def test_a_demotion_reaches_the_other_ranges_while_the_first_is_out_of_service(new_cluster):
     cluster = new_cluster
     lower, _ = split_over_six_nodes(cluster)
@@ -103,6 +104,7 @@ def test_a_demotion_reaches_the_other_ranges_while_the_first_is_out_of_service(n
     assert cluster.patient().set("a", 1) and cluster.patient().set("z", 1)
 
 
+@pytest.mark.injects_faults
 def test_it_stays_read_only_through_the_loss_of_all_copies_and_then_of_etcd(cluster):
     def have_the_hint():
         return all(Path(node["data_dir"], "files/node-phase").exists() for node in memory)

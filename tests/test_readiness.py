@@ -48,7 +48,7 @@ def test_a_process_is_ready_only_while_it_can_serve(new_cluster):
 
 def test_a_node_on_an_empty_disk_is_ready_only_with_the_feeds_log(new_cluster):
     cluster = new_cluster
-    cluster.up(compute=1, **LONG_LEASE)
+    cluster.up(compute=1)
     stored_changes(cluster)
     first_file = min(stored_positions(cluster, name)[0] for name in OLD_NODES)
     for name in OLD_NODES:
