@@ -33,6 +33,7 @@ def test_a_read_that_fails_leaves_no_gap(cluster, tmp_path):
     assert first == base and last_point(folder, "--until=2100-01-01T00:00:00Z") >= point
 
 
+@pytest.mark.injects_faults
 def test_it_waits_for_etcd_and_ignores_sighup(cluster, tmp_path):
     backup = Backup(cluster, tmp_path / "backup", "--keep=1M", by_etcd=True)
     cluster.kill("etcd-0")

@@ -202,6 +202,7 @@ def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster
     assert secondary.patient().get("a") == b"new" and secondary.patient().set("a", "own")
 
 
+@pytest.mark.injects_faults
 def test_a_follower_takes_up_a_new_secret(primary, new_cluster, tmp_path):
     secondary = new_cluster
     secondary.up(compute=1, tls=True)
