@@ -16,4 +16,4 @@
 
 **Fix.** [Nothing moves a birth](../true-births.md). A connection is still taken for a load, but only so that it is slowed and not refused, and only by what waits on it at one time.
 
-**Tests.** `Fence.NoReplyMovesTheBirthsOfAPipelineHoweverLong`, `Fence.NorDoesAClientThatBeginsToReadItsReplies`, `Fence.EachReplyToASteadyWriterLeavesAtOnceAfterAStall` and `PatienceTest.NorIsABusyConnectionWithFewWritesWaiting`.
+**Tests.** `Fence.NoReplyMovesTheBirthsOfAPipelineHoweverLong`, `Fence.AClientThatBeginsToReadItsRepliesMovesNoBirth`, `Fence.EachReplyToASteadyWriterLeavesAtOnceAfterAStall` and `PatienceTest.NorIsABusyConnectionWithFewWritesWaiting`.

@@ -54,8 +54,7 @@ struct Peer {
         const std::string_view arriving = unsent.view().substr(0, packet_size);
         unused.Append(arriving);
         dates.OnRead(arriving.size(), /*emptied=*/true, now, now, [this] {
-          return io::InputDates::Flow{.window = packet_size,
-                                      .packet_size_max = inflow.packet_size_max};
+          return io::InputDates::Flow{.packet_size_max = inflow.packet_size_max};
         });
         unsent.Consume(arriving.size());
       }
@@ -100,6 +99,9 @@ class FakeStream : public io::Stream {
   void Finish() override { peer_.finished = true; }
   bool ever_connected() const override { return true; }
   Instant input_sent_after() const override { return peer_.dates.sent_after(); }
+  void NoteWholeInput() override {
+    if (peer_.unsent.empty()) peer_.dates.OnEmptyAfterMessage(peer_.now);
+  }
   Inflow Acknowledge() override { return peer_.inflow; }
 
  private:

@@ -5,19 +5,28 @@
 namespace weir::io {
 namespace {
 
-// Less fills no window, so most reads need no question to the kernel.
-constexpr size_t kSmallSize = 8 * kKiB;
+// Less fills no window. The kernel does not say whether more has.
+constexpr size_t kSmallSize = 16 * kKiB;
 constexpr size_t kMarkSpacing = 256 * kKiB;
 
 }  // namespace
 
 void InputDates::OnHeldBack(Instant now, const Flow& flow) {
-  held_until_ = now + kPause + 2 * flow.round_trip;
+  held_until_ = now + kLongPause + 2 * flow.round_trip;
+}
+
+void InputDates::OnHandshake(Instant now, const Flow& flow) {
+  handshake_until_ = now + kPause + 2 * flow.round_trip;
+}
+
+void InputDates::OnEmptyAfterMessage(Instant time) {
+  if (time >= std::max(full_until_, handshake_until_)) held_until_ = time;
+  OnEmpty(time);
 }
 
 void InputDates::OnEmpty(Instant time) {
   run_size_ = 0;
-  if (time < std::max(held_until_, full_until_)) return;
+  if (time < std::max({held_until_, full_until_, handshake_until_})) return;
   since_ = std::max(since_, time);
   held_until_ = full_until_ = Instant::min();
   if (!marks_.empty()) marks_ = {};
@@ -29,12 +38,11 @@ void InputDates::OnRead(size_t size, bool emptied, Instant began, Instant ended,
   sent_after_ = since_;
   read_size_ += size;
   run_size_ += size;
-  if (run_size_ >= kSmallSize || held_until_ != Instant::min()) {
+  if (run_size_ >= kSmallSize || is_held()) {
     const Flow flow = ask();
-    if (run_size_ >= std::min(window_, flow.window) / 2) OnHeldBack(ended, flow);
-    if (emptied) window_ = flow.window;
+    OnHeldBack(ended, flow);
     const bool ends_full = run_size_ % std::max<size_t>(flow.packet_size_max, 1) == 0;
-    full_until_ = held_until_ != Instant::min() && ends_full ? ended + kLongPause : Instant::min();
+    full_until_ = ends_full ? ended + kLongPause : Instant::min();
     const uint64_t beyond = read_size_ + flow.unread + kQueuedSizeMax;
     if (marks_.empty() || beyond >= marks_.back().start + kMarkSpacing)
       marks_.Push({beyond, began});

@@ -12,9 +12,9 @@ namespace weir::io {
 // Tells for each read of a TCP socket a time before which the peer had sent none of its bytes,
 // unless the network has delayed them. That is when the socket was last known to be empty.
 //
-// An empty socket proves nothing just after this side has held the peer back, by a full window or
-// by a handshake: what the peer has queued meanwhile is still to come. So the date stands until the
-// peer has caught up, or until more has come than sockets can queue.
+// An empty socket proves nothing after this side may have held the peer back, by a full window or
+// by a handshake: what the peer or a relay has queued meanwhile is still to come, at any pace. So
+// the date stands until the peer has caught up, or until more has come than sockets can queue.
 class InputDates {
  public:
   // Four times what Linux lets a socket queue by default.
@@ -27,7 +27,6 @@ class InputDates {
   // What the kernel says.
   struct Flow {
     size_t unread = 0;
-    size_t window = 0;  // The most that the peer may have unread here.
     size_t packet_size_max = 0;
     Duration round_trip{};
   };
@@ -38,10 +37,16 @@ class InputDates {
   // Of the bytes of the last read.
   Instant sent_after() const { return sent_after_; }
 
+  bool is_held() const { return held_until_ != Instant::min(); }
+
   // The peer has had to wait until now.
   void OnHeldBack(Instant now, const Flow& flow);
+  // The same for a handshake, behind which whole messages wait.
+  void OnHandshake(Instant now, const Flow& flow);
   // All that had arrived by then has been read.
   void OnEmpty(Instant time);
+  // The same, and the input has shown by its messages that the peer has no queue.
+  void OnEmptyAfterMessage(Instant time);
   // Between `began` and `ended`. `emptied` if it took all that there was.
   void OnRead(size_t size, bool emptied, Instant began, Instant ended, AskKernel ask);
 
@@ -55,11 +60,11 @@ class InputDates {
   Instant since_;  // The date of the next byte.
   Instant sent_after_;
   uint64_t read_size_ = 0;
-  size_t run_size_ = 0;        // Read since the socket was last empty.
-  size_t window_ = 32 * kKiB;  // Before this run, since reading makes it grow.
-  // An empty socket counts only from the later of these times on.
+  size_t run_size_ = 0;  // Read since the socket was last empty.
+  // An empty socket counts only from the latest of these times on.
   Instant held_until_ = Instant::min();
   Instant full_until_ = Instant::min();
+  Instant handshake_until_ = Instant::min();
   Fifo<Mark> marks_;
 };
 

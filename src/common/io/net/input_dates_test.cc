@@ -61,7 +61,7 @@ class Connection {
     read_size_ += size;
     updates_.push_back({read_size_ + window_, now + one_way_});
     dates.OnRead(size, /*emptied=*/size < size_max, now, now, [this] {
-      return InputDates::Flow{arrived_size_ - read_size_, window_, kPacketSize, 2 * one_way_};
+      return InputDates::Flow{arrived_size_ - read_size_, kPacketSize, 2 * one_way_};
     });
     return sends_.front().time + one_way_ + kTick - dates.sent_after();
   }
@@ -123,6 +123,8 @@ TEST(InputDates, ASteadyClientIsDatedWellAgainSoonAfterAStall) {
       const bool stalls = tick >= 1000 && tick < 1200;
       if (stalls || !connection.has_input()) continue;
       const Duration lead = connection.Read();
+      if (connection.queued_size() == 0 && !connection.has_input())
+        connection.dates.OnEmptyAfterMessage(connection.now);
       if ((tick >= 100 && tick < 1000) || tick >= 1400) {
         ASSERT_LT(lead / 1ms, 3) << size << " at " << tick;
       }
@@ -146,7 +148,8 @@ TEST(InputDates, WhatWaitedForAHandshakeIsAsOldAsTheConnection) {
   Connection connection(kMiB, 20 * kTick);
   const Instant opened = connection.now;
   connection.now += 1s;
-  connection.dates.OnHeldBack(connection.now, {.round_trip = 40 * kTick});
+  connection.dates.OnHandshake(connection.now, {.round_trip = 40 * kTick});
+  connection.dates.OnEmptyAfterMessage(connection.now);
   connection.now += 20 * kTick;
   for (const bool is_first : {true, false}) {
     connection.Send(50);

@@ -136,7 +136,7 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
       wire_version_(connection.wire_version) {
   Exchange(std::move(connection.socket));
   WatchPeer(std::move(connection.peer));
-  if (tls_ && in_crowd()) dates_.OnHeldBack(Now(), AskForFlow());
+  if (tls_ && in_crowd()) dates_.OnHandshake(Now(), AskForFlow());
 }
 
 SocketStream::~SocketStream() {
@@ -253,9 +253,14 @@ Stream::Inflow SocketStream::Acknowledge() {
 InputDates::Flow SocketStream::AskForFlow() const {
   const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
   return {.unread = UnreadSize(socket()),
-          .window = info.tcpi_rcv_ssthresh,
           .packet_size_max = info.tcpi_snd_mss,
           .round_trip = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us};
+}
+
+void SocketStream::NoteWholeInput() {
+  if (!dates_.is_held() || paused_ || !socket() || (tls_ && tls_->unfinished_size() > 0)) return;
+  const Instant now = Now();
+  if (UnreadSize(socket()) == 0) dates_.OnEmptyAfterMessage(now);
 }
 
 void SocketStream::NoteIfEmpty() {

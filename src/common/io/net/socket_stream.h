@@ -61,6 +61,7 @@ class SocketStream final : public Stream, Watcher {
   std::string peer_address() const override;
   Instant opened_after() const override { return opened_after_; }
   Instant input_sent_after() const override { return dates_.sent_after(); }
+  void NoteWholeInput() override;
   Inflow Acknowledge() override;
 
   void set_source(Source& source) { source_ = &source; }

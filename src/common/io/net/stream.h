@@ -102,6 +102,8 @@ class Stream {
   // For OnData(): the peer sent none of the new bytes before this time, unless the network has
   // delayed them.
   virtual Instant input_sent_after() const { return Instant(); }
+  // The input so far ends with a whole message, and some time has passed since it came.
+  virtual void NoteWholeInput() {}
 
   struct Inflow {
     // Input that has arrived, and has yet to be offered. Under TLS it shrinks on the way.

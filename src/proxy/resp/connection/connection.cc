@@ -39,6 +39,10 @@ constexpr size_t kUsualSize = 128;
 constexpr size_t kWarmingSize = 4 * kKiB;
 constexpr size_t kPrefetchDistance = kKiB;
 
+// So many reads that end with a command show that a client which is never idle has no queue.
+constexpr size_t kWholeReadCount = 8;
+constexpr size_t kBufferUnit = 4 * kKiB;
+
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
@@ -121,6 +125,10 @@ size_t Connection::OnData(std::string_view bytes) {
     return bytes.size();
   }
   fence_.OnReceived(bytes, next_start_);
+  // A queue is cut where a window, a packet or a relay's buffer ends, and seldom with a command.
+  if (next_end_ != received_size_) whole_read_count_ = 0;
+  if (whole_read_count_ >= kWholeReadCount) stream_->NoteWholeInput();
+  whole_read_count_ = bytes.size() % kBufferUnit == 0 ? 0 : whole_read_count_ + 1;
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();
@@ -366,6 +374,8 @@ void Connection::OnProgress() {
   if (stream_) DeclareHeldSize();
   if (session_.quitting || stop_began_) ReviewSoon();
   if (session_.quitting) return;
+  if (pipeline_.empty() && next_end_ == received_size_ && whole_read_count_ > 0)
+    stream_->NoteWholeInput();
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
   if (HasRoom()) {
     watched_unsent_size_ = 0;

@@ -286,7 +286,46 @@ TEST_F(Fence, NoReplyMovesTheBirthsOfAPipelineHoweverLong) {
   }
 }
 
-TEST_F(Fence, NorDoesAClientThatBeginsToReadItsReplies) {
+TEST_F(Fence, ABacklogThatTricklesInStaysOld) {
+  std::vector<Instant> births;
+  rig_.store.admit_write = [&] {
+    births.push_back(origin_.birth.at);
+    return Status{};
+  };
+  const Instant sent = rig_.loop.now();
+  std::string backlog;
+  for (int count = 0; count < 5000; ++count)
+    backlog += fmt::format("SET {:04} {}\r\n", count, std::string(90, 'v'));
+  for (size_t start = 0, size = 100'000; start < backlog.size();
+       start += std::exchange(size, 999)) {
+    peer_->unsent.Append(std::string_view(backlog).substr(start, size));
+    rig_.store.AnswerAll();
+    rig_.Turn(1ms);
+  }
+  Run(100ms);
+  EXPECT_THAT(births, testing::AllOf(testing::SizeIs(5000), testing::Each(sent)));
+}
+
+TEST_F(Fence, ASteadyClientThatIsNeverIdleCatchesUp) {
+  peer_->unsent.Append(Encoding({"SET", "k", std::string(100'000, 'v')}));
+  for (int count = 0; count < 100; ++count) {
+    peer_->unsent.Append(fmt::format("SET {} v\r\n", count));
+    rig_.Turn(1ms);
+  }
+  EXPECT_LT((rig_.loop.now() - origin_.birth.at) / 1ms, 5);
+}
+
+TEST_F(Fence, AClientThatAwaitsEachLargeBatchIsNotBehind) {
+  for (int count = 0; count < 100; ++count) {
+    const Instant sent = rig_.loop.now();
+    peer_->unsent.Append(Encoding({"SET", "k", std::string(200 * kKiB, 'v')}));
+    Run(3ms);
+    ASSERT_EQ(std::exchange(peer_->received, ""), "+OK\r\n");
+    ASSERT_LT((sent - origin_.birth.at) / 1ms, 5) << count;
+  }
+}
+
+TEST_F(Fence, AClientThatBeginsToReadItsRepliesMovesNoBirth) {
   rig_.store.data["large"] = std::string(100 * kKiB, 'v');
   peer_->reads = false;
   const Instant sent = rig_.loop.now();
