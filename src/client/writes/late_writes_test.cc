@@ -242,6 +242,17 @@ TEST_F(LateWrites, APatientOneIsNotSentAgainEither) {
   EXPECT_EQ(data["k"], "first");
 }
 
+TEST_F(LateWrites, NorAfterASilenceOrAMissedOwner) {
+  BeginLoad();
+  HoldNextWrite(1s);
+  const Answer& answer = Send("k", "late");
+  FallSilent(200ms);
+  EXPECT_EQ(Await(answer), kBusy);
+  Stall("a", 200ms);
+  EXPECT_EQ(Await(Send("k", "late")), kBusy);
+  EXPECT_EQ(data["k"], "first");
+}
+
 TEST_F(LateWrites, NorIsALongCommand) {
   origin.is_long = true;
   HoldNextWrite(2s);

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kReach = 2min;
 constexpr uint64_t kOverdueUsMax = std::chrono::years(100) / 1us;
 constexpr Duration kBequestLength = 1min;
+constexpr Duration kPrepareDelayMax = 50ms;  // From the home to a part, as a rule.
 // With more pending writes than this, a request is taken to meet one of them.
 constexpr size_t kSearchedCountMax = 2048;
 constexpr size_t kBurstSize = 16;
@@ -28,6 +29,16 @@ Counter held_for_commits("weir_owner_reads_held_for_writes_total",
                          "Reads that waited for an overdue write to commit");
 
 }  // namespace
+
+KeyUses::Keys KeyUses::Keys::Of(const wire::Hold& hold) {
+  Keys keys = Of(hold.keys.value);
+  Reader reader(hold.listed.value);
+  for (std::string_view key; !reader.done(); keys.hashes.push_back(Hash(key))) {
+    if (keys.hashes.size() == wire::Hold::kListedCountMax || !reader(key))
+      return Of(hold.keys.value);
+  }
+  return keys;
+}
 
 KeyUses::Keys KeyUses::Keys::Of(std::span<const Operation> steps, const HashedKey& first) {
   if (steps.front().kind == Operation::Kind::kEraseRange)
@@ -53,7 +64,7 @@ KeyUses::KeyUses(io::Loop& loop, Replies& replies, KeySlots& slots,
 void KeyUses::Bequeath(RangeId range, Epoch epoch, const Past& past) {
   const Instant now = loop_.now();
   std::erase_if(bequests_, [now](const auto& entry) { return entry.second.kept_until < now; });
-  bequests_[range] = {epoch, now + kBequestLength, past};
+  bequests_[{range, epoch}] = {now + kBequestLength, past};
 }
 
 // The next owner has fenced this lane, so all requests that it can have answered are noted.
@@ -61,8 +72,8 @@ std::optional<wire::RecallUses::Reply> KeyUses::Answer(const wire::RecallUses& r
                                                        const Past* served) {
   const Past* past = served;
   if (past == nullptr) {
-    const auto found = bequests_.find(request.range);
-    if (found == bequests_.end() || found->second.epoch != request.epoch) return std::nullopt;
+    const auto found = bequests_.find({request.range, request.epoch});
+    if (found == bequests_.end()) return std::nullopt;
     past = &found->second.past;
   }
   const Instant now = loop_.ExactNow();
@@ -256,11 +267,27 @@ KeyUses::Place KeyUses::Range::Enter(const wire::Write& write, const Keys& keys)
   return {&pending, Leave{&lane_}};
 }
 
+std::optional<Instant> KeyUses::Range::NeedsRecall(const Place& place) const {
+  const bool may_help = place->pause_count.has_value() && !place->hashes.empty() &&
+                        past_.SourceMayTell(place->sender, place->due);
+  return may_help ? std::optional(place->due) : std::nullopt;
+}
+
+std::optional<Instant> KeyUses::Range::NeedsRecall(const wire::IntentCall& prepare) const {
+  if (prepare.sender == kNobody || prepare.overdue_us == 0) return std::nullopt;
+  const Instant due = lane_.loop_.now() - kPrepareDelayMax -
+                      static_cast<int64_t>(std::min(prepare.overdue_us, kOverdueUsMax)) * 1us;
+  // The next attempt's guess may be a little earlier, and must not need another recall.
+  return past_.SourceMayTell(prepare.sender, due) ? std::optional(due - kPrepareDelayMax)
+                                                  : std::nullopt;
+}
+
 KeyUses::Range::Verdict KeyUses::Range::Judge(const Pending& write) const {
   if (write.pause_count != lane_.pause_count()) return Verdict::kOtherClock;
   if (write.was_overtaken) return Verdict::kOvertaken;
-  const bool is_overtaken =
-      WasUsed(write, write.due) && !(HasReservation(write) && reservation_->since < write.due);
+  const bool was_used = WasUsed(write, std::max(write.due, write.unused_until));
+  if (!was_used) write.unused_until = past_.used_at();
+  const bool is_overtaken = was_used && !(HasReservation(write) && reservation_->since < write.due);
   return is_overtaken ? Verdict::kOvertaken : Verdict::kMayBeLogged;
 }
 
@@ -309,7 +336,6 @@ void KeyUses::Range::OnCommit(Position commit) {
 // It does not wait for what is logged after it came: that was due later, or has been refused.
 bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, Instant noted) const {
   WEIR_CHECK(HasNotedRead(noted));
-  WEIR_CHECK(keys.hashes.size() <= 1);
   const bool is_lookup = !keys.hashes.empty();
   if (uncommitted_.empty() || (is_lookup && !HasPendingWrite(keys, kNobody))) return false;
   const uint64_t pause_count = lane_.pause_count();
@@ -318,7 +344,7 @@ bool KeyUses::Range::MissesOverdueWrite(const Keys& keys, Instant noted) const {
     const Pending& written = *write.place;
     return written.span.view().Overlaps(keys.span) &&
            (!is_lookup || written.hashes.empty() ||
-            std::ranges::count(written.hashes, keys.hashes.front()) > 0);
+            std::ranges::find_first_of(written.hashes, keys.hashes) != written.hashes.end());
   });
 }
 

@@ -19,6 +19,7 @@
 #include "compute/owner/uses/use_memory.h"
 #include "compute/owner/wait_queue.h"
 #include "protocol/lease/lease_periods.h"
+#include "protocol/wire/intent_calls.h"
 #include "protocol/wire/owner_calls.h"
 #include "weir/types.h"
 
@@ -62,6 +63,7 @@ class KeyUses {
       return {KeySpan::Through(key.key, key.key), {key.hash}};
     }
     static Keys Of(const Bounds& interval) { return {KeySpan::UpTo(interval.start, interval.end)}; }
+    static Keys Of(const wire::Hold& hold);
     static Keys Of(std::span<const Operation> steps, const HashedKey& first);
 
     KeySpan span;
@@ -134,10 +136,11 @@ class KeyUses {
     KeptKeySpan span;
     // As it came. Such a write is not noted, so nothing that is learnt later may let it through.
     bool was_overtaken = false;
+    // A search has found no other sender's use between `due` and this, and need not be repeated.
+    mutable Instant unused_until = Instant::min();
   };
 
   struct Bequest {
-    Epoch epoch = 0;
     Instant kept_until;
     Past past;
   };
@@ -173,7 +176,7 @@ class KeyUses {
   const lease::Clock first_clock_{loop_};
   Slab<Pending> pending_;
   UseMemory memory_;
-  std::map<RangeId, Bequest> bequests_;
+  std::map<std::pair<RangeId, Epoch>, Bequest> bequests_;
 
   Fifo<Waiter> waiters_;
   absl::flat_hash_set<WriteId> held_writes_;
@@ -214,11 +217,10 @@ class KeyUses::Range {
   // For a write with a due time. It need not be one by this lane's clock.
   Place Enter(const wire::Write& write, const Keys& keys);
 
-  // Null unless only the range's last owner can tell whether the write was overtaken.
-  const Past::Source* SourceFor(const Place& place) const {
-    const bool may_help = place->pause_count.has_value() && !place->hashes.empty();
-    return may_help ? past_.SourceFor(place->sender, place->due) : nullptr;
-  }
+  // The due time of a write, if only the range's last owner can tell whether it was overtaken.
+  std::optional<Instant> NeedsRecall(const Place& place) const;
+  // The same for a part of one, with a margin, as its due time is not known exactly here.
+  std::optional<Instant> NeedsRecall(const wire::IntentCall& prepare) const;
 
   enum class Verdict : uint8_t { kMayBeLogged, kOtherClock, kOvertaken };
   // Before the write is noted.

@@ -367,6 +367,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       return lane_.replies.Succeed(to, {});
     }
     if (call.kind == Kind::kPrepare && !range->uses().HasNotedWrite(to.noted)) {
+      if (const auto due = range->uses().NeedsRecall(call))
+        return RetryAfterRecall(to, *range, *due);
       const KeyUses::Keys keys = KeyUses::Keys::Of(operations_, first);
       if (RefuseIfReserved(to, {&range, 1}, keys, call.sender)) return;
       to.noted = located_at_;
@@ -457,10 +459,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
               ? std::nullopt
               : DatedBySilence(request, range->log(), lane_, write.across != nullptr);
       write.place = uses.Enter(old ? *old : request, keys);
-      if (const PastUses::Source* source = uses.SourceFor(write.place)) {
-        claims_.at(range->log().range().id).RecallUses(*source, write.place->due);
-        return lane_.replies.Fail(to, Code::kRetry, "the owner is learning who has used the keys");
-      }
+      if (const auto due = uses.NeedsRecall(write.place)) return RetryAfterRecall(to, *range, *due);
       if (old && uses.Judge(write.place) == KeyUses::Range::Verdict::kOvertaken)
         return RefuseOld(to, request, *range, write);
     }
@@ -490,7 +489,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return true;
   }
 
-  // For good, as no later birth would help it.
+  void RetryAfterRecall(Item to, ServedRange& range, Instant since) {
+    claims_.at(range.log().range().id).RecallUses(since);
+    lane_.replies.Fail(to, Code::kRetry, "the owner is learning who has used the keys");
+  }
+
   void RefuseOld(Item to, const wire::Write& request, ServedRange& range, Attempt& write) {
     write.place = nullptr;
     write.withdrawn = true;
@@ -520,7 +523,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if constexpr (std::same_as<Request, wire::Hold>) {
       // A watch shows nothing but through the lookups that follow it.
       if (!request.route_only && (request.freeze || !request.watch) &&
-          !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(request.keys.value)))
+          !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(request)))
         return;
     }
     range->Serve(to, request);

@@ -37,18 +37,21 @@ struct IntentCall {
   Fixed64 number;
   uint64_t floor_distance = 0;
   Fixed64 party;
-  Fixed64 sender;          // By the rule for late writes.
-  uint64_t due_in_us = 0;  // Only a guess at the part, which spares it work.
+  Fixed64 sender;           // By the rule for late writes.
+  uint64_t due_in_us = 0;   // Only a guess at the part, which spares it work.
+  uint64_t overdue_us = 0;  // Likewise, once it is due.
 
   void PutTo(Writer& out) const {
     out(kind, intent, operations);
     if (kind != Kind::kFinish) out(own_key, rank);
-    if (kind == Kind::kPrepare) out(client, number, floor_distance, party, sender, due_in_us);
+    if (kind == Kind::kPrepare)
+      out(client, number, floor_distance, party, sender, due_in_us, overdue_us);
   }
   [[nodiscard]] bool GetFrom(Reader& in) {
     return in(kind, intent, operations) && kind <= Kind::kAsk &&
            (kind == Kind::kFinish || in(own_key, rank)) &&
-           (kind != Kind::kPrepare || in(client, number, floor_distance, party, sender, due_in_us));
+           (kind != Kind::kPrepare ||
+            in(client, number, floor_distance, party, sender, due_in_us, overdue_us));
   }
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/wire/owner_calls.h"
@@ -13,6 +14,14 @@ struct PastUse {
   uint64_t party = 0;
   uint64_t other = 0;
   WEIR_FIELDS(last, party, other)
+};
+
+// A lane that served a range in that epoch.
+struct UseSource {
+  LaneId lane;
+  Fixed64 range;
+  Epoch epoch = 0;
+  WEIR_FIELDS(lane, range, epoch)
 };
 
 // Asks the lane that served a range in that epoch who has used which keys, so that its next owner
@@ -34,8 +43,10 @@ struct RecallUses {
     Fixed64 volume;  // 0 in the last answer, which has the fields after `keys` instead.
     std::vector<Key> keys;
     std::vector<Interval> intervals;
-    PastUse rest;  // Of all that is in no interval, and in no known volume.
-    WEIR_FIELDS(volume, keys, intervals, rest)
+    PastUse rest;       // Of this lane's uses that are in no interval, and in no known volume.
+    PastUse inherited;  // Likewise, of those at the owners before it.
+    std::optional<UseSource> source;  // It may know more of these.
+    WEIR_FIELDS(volume, keys, intervals, rest, inherited, source)
   };
 
   Fixed64 range;

@@ -13,9 +13,6 @@ using rpc::Code;
 
 constexpr Duration kTakerPatience = 1s;
 constexpr Duration kTakeoverPatience = 5s;
-// For a last owner that was well, and for one that may be frozen. Overdue writes wait meanwhile.
-constexpr Duration kMovedRecallPatience = 2s;
-constexpr Duration kRecallPatience = 250ms;
 constexpr Duration kParkingPatience = 100ms;
 // Each half of a take-over is a few round trips, which should not wait for spaced turns.
 constexpr Duration kHurryLength = 5ms;
@@ -143,8 +140,7 @@ void Claim::TakeOver() {
   give_up_.After(kTakeoverPatience);
   const std::optional<Route> route = lane_.directory.Find(take_.range.bounds.start);
   if (route && !route->owner.node.empty() && route->owner != lane_.options.lane_id) {
-    source_ = {.lane = route->owner,
-               .patience = take_.optional ? kMovedRecallPatience : kRecallPatience};
+    source_ = {.lane = route->owner};
   }
   takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
     adoption ? Adopt(*std::move(adoption)) : End();
@@ -186,9 +182,10 @@ void Claim::Adopt(Adoption adoption) {
   ResumeWritesIfStarting();
 }
 
-void Claim::RecallUses(const PastUses::Source& source, Instant since) {
-  if (!recall_ || !recall_->is_running())
-    recall_.emplace(lane_, served_range_->uses().past(), source, since);
+void Claim::RecallUses(Instant since) {
+  PastUses& past = served_range_->uses().past();
+  WEIR_CHECK(past.source().has_value());
+  if (!recall_ || !recall_->is_running()) recall_.emplace(lane_, past, *past.source(), since);
 }
 
 // Without a quorum that takes records they would be refused, where parking lets them be sent again.

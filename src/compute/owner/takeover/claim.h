@@ -67,7 +67,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   ServedRange* StartingForWrites();
 
   // Has the last owner asked for the uses since then, unless it is being asked already.
-  void RecallUses(const PastUses::Source& source, Instant since);
+  void RecallUses(Instant since);
 
   RangeId id() const { return take_.range.id; }
   // Only a guess until the claim serves.

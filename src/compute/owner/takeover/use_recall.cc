@@ -7,6 +7,10 @@ namespace {
 
 // The times that arrive are later than the true ones by the time that the calls take.
 constexpr Duration kMargin = 100ms;
+// The writes wait meanwhile, and a frozen lane should not make them much later than they are.
+constexpr Duration kPatienceMin = 250ms;
+constexpr Duration kPatienceMax = 3s;
+constexpr size_t kLaneCountMax = 32;
 
 }  // namespace
 
@@ -15,39 +19,53 @@ UseRecall::UseRecall(Lane& lane, PastUses& past, PastUses::Source source, Instan
       past_(past),
       source_(std::move(source)),
       since_(since),
-      known_(lane.key_uses.memory().VolumeIds()),
-      caller_(CallerFor(lane, source_.lane)) {
+      known_(lane.key_uses.memory().VolumeIds()) {
   Ask();
 }
 
 UseRecall::~UseRecall() {
-  if (call_) caller_.Abandon(*call_);
+  if (call_) caller_->Abandon(*call_);
 }
 
 void UseRecall::Ask() {
-  patience_.After(source_.patience);
   const Duration age = lane_.loop.ExactNow() - since_ + kMargin;
+  patience_.After(std::clamp(age, kPatienceMin, kPatienceMax));
   const wire::RecallUses request{source_.range, source_.epoch,
                                  static_cast<uint64_t>(std::max<Duration>(age, 0ns) / 1us), known_};
-  call_ = caller_.Call(request, [this](const auto& result) { OnAnswer(result); });
+  caller_ = &CallerFor(lane_, source_.lane);
+  call_ = caller_->Call(request, [this](const auto& result) { OnAnswer(result); });
 }
 
 void UseRecall::OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result) {
   call_.reset();
   if (!result.ok()) return GiveUp();
-  if (result.reply.volume.value == 0) {
-    patience_.Cancel();
-    return past_.Import(result.reply, since_, lane_.loop.ExactNow());
+  const wire::RecallUses::Reply& reply = result.reply;
+  if (reply.volume.value != 0) {
+    lane_.key_uses.memory().Import(result.reply);
+    known_.push_back(reply.volume);
+    return Ask();
   }
-  lane_.key_uses.memory().Import(result.reply);
-  known_.push_back(result.reply.volume);
+  const Instant now = lane_.loop.ExactNow();
+  past_.ImportIntervals(reply, now);
+  rest_.Merge(Use::FromWire(reply.rest, now));
+  inherited_ = Use::FromWire(reply.inherited, now);
+  if (++answered_count_ == kLaneCountMax || !reply.source || inherited_.last() < since_)
+    return End();
+  source_ = *reply.source;
   Ask();
 }
 
 void UseRecall::GiveUp() {
-  if (call_) caller_.Abandon(*std::exchange(call_, std::nullopt));
-  patience_.Cancel();
+  if (call_) caller_->Abandon(*std::exchange(call_, std::nullopt));
+  End();
   past_.DropSource();
+}
+
+void UseRecall::End() {
+  patience_.Cancel();
+  if (answered_count_ == 0) return;
+  rest_.Merge(inherited_);
+  past_.EndRecall(rest_, since_, lane_.loop.ExactNow());
 }
 
 }  // namespace weir::owner

@@ -4,11 +4,12 @@
 
 namespace weir::owner {
 
-// Fetches from a range's last owner who has used which keys since some time. If that lane is gone
-// or stays silent, all keys go on counting as used until the take-over.
+// Fetches who has used which of a range's keys since some time, from its last owner, and from those
+// before it as far as that one has not. If a lane is gone or stays silent, all keys go on counting
+// as used until the range left it.
 class UseRecall {
  public:
-  // `past` must have a source, and outlast this.
+  // `past` must outlast this.
   UseRecall(Lane& lane, PastUses& past, PastUses::Source source, Instant since);
   ~UseRecall();
 
@@ -18,13 +19,18 @@ class UseRecall {
   void Ask();
   void OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result);
   void GiveUp();
+  void End();
 
   Lane& lane_;
   PastUses& past_;
-  const PastUses::Source source_;
+  PastUses::Source source_;
   const Instant since_;
   std::vector<Fixed64> known_;
-  rpc::Caller& caller_;
+  // Of the lanes that have answered, and of the owners before them.
+  Use rest_;
+  Use inherited_;
+  size_t answered_count_ = 0;
+  rpc::Caller* caller_ = nullptr;
   std::optional<rpc::Caller::CallId> call_;
   io::Timer patience_{lane_.loop, [this] { GiveUp(); }};
 };

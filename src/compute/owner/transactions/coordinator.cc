@@ -102,6 +102,7 @@ void Coordinator::Prepare(Transaction& transaction, uint32_t part) {
   call.intent = messenger_.NewId();
   call.operations = operations_.view();
   call.due_in_us = std::max<Duration>(transaction.due_ - lane_.loop.now(), 0ns) / 1us;
+  call.overdue_us = std::max<Duration>(lane_.loop.now() - transaction.due_, 0ns) / 1us;
   transaction.parts_[part].intent = call.intent;
   transaction.parts_[part].stage = Stage::kPreparing;
   ++transaction.unanswered_count_;

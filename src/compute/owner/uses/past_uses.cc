@@ -80,26 +80,23 @@ Instant PastUses::LastNotBy(const KeySpan& keys, Sender sender, Instant since) c
   return last;
 }
 
-const PastUses::Source* PastUses::SourceFor(Sender sender, Instant since) const {
-  const bool may_help = source_ && since < source_->known_since &&
-                        inherited_.LastNotBy(sender) >= since && floor_.LastNotBy(sender) < since;
-  return may_help ? &*source_ : nullptr;
+bool PastUses::SourceMayTell(Sender sender, Instant since) const {
+  return source_ && since < known_since_ && inherited_.LastNotBy(sender) >= since &&
+         floor_.LastNotBy(sender) < since;
 }
 
 void PastUses::Export(Use rest, Instant now, wire::RecallUses::Reply& reply) const {
   rest.Merge(floor_);
-  rest.Merge(inherited_);
   reply.rest = rest.ToWire(now);
+  reply.inherited = inherited_.ToWire(now);
+  reply.source = source_;
   for (const std::vector<Interval>* list : {&hulls_, &intervals_}) {
     for (const Interval& interval : *list)
       reply.intervals.push_back({interval.span.view().ToBounds(), interval.use.ToWire(now)});
   }
 }
 
-void PastUses::Import(const wire::RecallUses::Reply& reply, Instant since, Instant now) {
-  WEIR_CHECK(source_.has_value());
-  source_->known_since = since;
-  worked_out_at_ = now;
+void PastUses::ImportIntervals(const wire::RecallUses::Reply& reply, Instant now) {
   for (const auto& [keys, use] : reply.intervals) {
     if (use.last == 0) continue;
     const Interval interval{Use::FromWire(use, now),
@@ -107,9 +104,13 @@ void PastUses::Import(const wire::RecallUses::Reply& reply, Instant since, Insta
     any_interval_.Merge(interval.use);
     AddToHulls(interval);
   }
-  // The source's rest may be later, by its other ranges.
-  const Use rest = Use::FromWire(reply.rest, now);
-  if (rest.LastNotBy(kNobody) < inherited_.last()) inherited_ = rest;
+}
+
+void PastUses::EndRecall(const Use& rest, Instant since, Instant now) {
+  known_since_ = since;
+  worked_out_at_ = now;
+  // It may be later, by those lanes' other ranges.
+  if (rest.last() < inherited_.last()) inherited_ = rest;
 }
 
 }  // namespace weir::owner

@@ -15,13 +15,7 @@ namespace weir::owner {
 class PastUses {
  public:
   // The lane that may still know what was used before the range came here.
-  struct Source {
-    LaneId lane;
-    RangeId range = 0;
-    Epoch epoch = 0;
-    Duration patience{};                   // For each of its answers.
-    Instant known_since = Instant::max();  // It has told of the uses from then on.
-  };
+  using Source = wire::UseSource;
 
   // Other lanes may have served the keys until `time`, as was worked out at `now`.
   static PastUses AfterOtherOwner(Instant time, Instant now, std::optional<Source> source);
@@ -38,12 +32,14 @@ class PastUses {
   // A result before `since` says only that there was no such use since.
   Instant LastNotBy(const KeySpan& keys, Sender sender, Instant since) const;
 
-  // Null unless it could show that no other sender has used some key since then.
-  const Source* SourceFor(Sender sender, Instant since) const;
+  const std::optional<Source>& source() const { return source_; }
+  // Whether it could show that no other sender has used some key since then.
+  bool SourceMayTell(Sender sender, Instant since) const;
   // The last answer to the range's next owner. `rest` is from the lane's UseMemory.
   void Export(Use rest, Instant now, wire::RecallUses::Reply& reply) const;
-  // That answer, once all volumes with uses from `since` on are here.
-  void Import(const wire::RecallUses::Reply& reply, Instant since, Instant now);
+  void ImportIntervals(const wire::RecallUses::Reply& reply, Instant now);
+  // Once earlier owners have told of all uses from `since` on, but for those in `rest`.
+  void EndRecall(const Use& rest, Instant since, Instant now);
   void DropSource() { source_.reset(); }
 
  private:
@@ -58,6 +54,7 @@ class PastUses {
   Use floor_;      // Of all keys.
   Use inherited_;  // Likewise, at the source and before it.
   std::optional<Source> source_;
+  Instant known_since_ = Instant::max();  // The source has told of the uses from then on.
   Instant worked_out_at_ = Instant::min();
   Use any_interval_;
   std::vector<Interval> intervals_;  // The latest, as a ring.

@@ -127,6 +127,14 @@ void ScanOtherKeys(Stage& stage, int count) {
   for (; count > 0; --count) ASSERT_TRUE(stage.Call(wire::Scan{{"a", "b"}, 1}));
 }
 
+// As for a MultiGet.
+wire::Hold HoldOf(const std::vector<std::string_view>& keys) {
+  wire::Hold hold{.key = keys.front()};
+  hold.keys = {{std::string(keys.front()), std::string(keys.back()) + '\0'}};
+  for (const std::string_view key : keys) hold.listed.value += Encoded(key);
+  return hold;
+}
+
 const std::map<std::string, Use> kUsesOfTheKey = {
     {"a client's write", [](Stage& stage) { stage.Put("k", "later"); }},
     {"a connection's write", Writing({Put("k")})},
@@ -134,6 +142,7 @@ const std::map<std::string, Use> kUsesOfTheKey = {
     {"a connection's lookup", Reading(wire::Get{.key = "k", .party = {kOther}})},
     {"a scan", Reading(wire::Scan{{"k", "l"}, 1})},
     {"a hold", Reading(wire::Hold{.key = "a"})},
+    {"a hold that lists it", Reading(HoldOf({"a", "k", "z"}))},
     {"a hold of the lane", Reading(wire::HoldLane{.freeze = true})},
     {"a lookup after a watch", LookUpAfterAWatch},
     {"a watch", Writing({{Kind::kWatch, "k"}})},
@@ -173,6 +182,7 @@ TEST_F(OvertakenWrites, NorDoOtherKeysItsOwnConnectionOrABackup) {
       {"another key", Writing({Put("j")})},
       {"a scan that ends before it", Reading(wire::Scan{{"a", "k"}, 1})},
       {"a hold of other keys", Reading(wire::Hold{.key = "a", .keys = {{"a", "b"}}})},
+      {"a hold that lists keys around it", Reading(HoldOf({"a", "z"}))},
       {"a question for the route", Reading(wire::Hold{.key = "k", .route_only = true})},
       {"the first half of a watch", Reading(wire::Hold{.key = "k", .watch = true})},
       {"its own write", Writing({Put("k")}, kOwn)},
@@ -287,6 +297,22 @@ TEST_F(OvertakenWrites, ANewOwnerLearnsFromTheLastWhichKeysWereUsed) {
     EXPECT_EQ(stage.KeepWritingLate({Put(key)}), Code::kBusy) << key;
   for (const char* key : {"earlier", "unused"})
     EXPECT_EQ(stage.KeepWritingLate({Put(key)}), Code::kOk) << key;
+}
+
+TEST_F(OvertakenWrites, ItAlsoAsksTheOwnersBeforeTheLast) {
+  Stage stage(3, 2);
+  stage.MoveAway();
+  stage.BecomeDue();
+  stage.Get("first");
+  ASSERT_TRUE(stage.Take({stage.first.range, stage.first.epoch + 1}));
+  stage.Get("second");
+  stage.TellSecondCompute({stage.first.range, stage.first.epoch + 2});
+  stage.Pass(1s);
+  stage.Get("third");
+  ASSERT_TRUE(stage.Take({stage.first.range, stage.first.epoch + 3}));
+  for (const char* key : {"first", "second", "third"})
+    EXPECT_EQ(stage.KeepWritingLate({Put(key)}), Code::kBusy) << key;
+  EXPECT_EQ(stage.KeepWritingLate({Put("unused")}), Code::kOk);
 }
 
 TEST_F(OvertakenWrites, AllKeysCountAsUsedIfTheLastOwnerCannotTell) {
