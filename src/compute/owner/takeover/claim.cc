@@ -24,6 +24,11 @@ Counter depositions("weir_owner_depositions_total", "Ranges lost to a later epoc
 Histogram takeover_lengths("weir_owner_takeover_seconds",
                            "Time from starting a take-over to serving the range");
 
+bool HasOtherLanes(const Directory& directory) {
+  const std::vector<RunningNode> nodes = directory.Roster();
+  return nodes.size() > 1 || (!nodes.empty() && nodes.front().lane_count > 1);
+}
+
 }  // namespace
 
 Claim::Claim(Lane& lane, LaneQueues& queues, Host& host, wire::Take take)
@@ -111,6 +116,7 @@ void Claim::AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor,
                        const KeyUses::Past& parents_past) {
   past_ = parents_past;
   past_epoch_ = take_.epoch;
+  lane_.key_uses.Bequeath(id(), take_.epoch, past_);  // Another lane may start on it first.
   parents_floor_ = parents_floor;
   parents_epoch_ = take_.epoch;
   takers_.Add(0, to);
@@ -139,8 +145,11 @@ void Claim::TakeOver() {
   Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
   const std::optional<Route> route = lane_.directory.Find(take_.range.bounds.start);
-  if (route && !route->owner.node.empty() && route->owner != lane_.options.lane_id) {
+  const bool is_known = route && !route->owner.node.empty();
+  if (is_known && route->owner != lane_.options.lane_id) {
     source_ = {.lane = route->owner};
+  } else if (!source_ && HasOtherLanes(lane_.directory)) {
+    source_ = {.lane = lane_.options.lane_id};  // The first guess.
   }
   takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
     adoption ? Adopt(*std::move(adoption)) : End();

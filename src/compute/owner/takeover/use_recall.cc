@@ -36,9 +36,20 @@ void UseRecall::Ask() {
   call_ = caller_->Call(request, [this](const auto& result) { OnAnswer(result); });
 }
 
+void UseRecall::AskElsewhere() {
+  std::vector<LaneId> lanes = {lane_.options.lane_id};
+  for (const RunningNode& node : lane_.directory.Roster()) {
+    for (uint32_t lane = 0; lane < node.lane_count; ++lane)
+      lanes.push_back({node.name, lane, node.address});
+  }
+  if (guess_count_ >= std::min(lanes.size(), kLaneCountMax)) return GiveUp();
+  source_.lane = lanes[guess_count_++];
+  Ask();
+}
+
 void UseRecall::OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result) {
   call_.reset();
-  if (!result.ok()) return GiveUp();
+  if (!result.ok()) return result.code == rpc::Code::kExpired ? AskElsewhere() : GiveUp();
   const wire::RecallUses::Reply& reply = result.reply;
   if (reply.volume.value != 0) {
     lane_.key_uses.memory().Import(result.reply);
@@ -52,6 +63,7 @@ void UseRecall::OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result) {
   if (++answered_count_ == kLaneCountMax || !reply.source || inherited_.last() < since_)
     return End();
   source_ = *reply.source;
+  guess_count_ = 0;
   Ask();
 }
 

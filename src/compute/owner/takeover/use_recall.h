@@ -17,6 +17,8 @@ class UseRecall {
 
  private:
   void Ask();
+  // Routes are only hints, so the lane that served that epoch may be another.
+  void AskElsewhere();
   void OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result);
   void GiveUp();
   void End();
@@ -30,6 +32,7 @@ class UseRecall {
   Use rest_;
   Use inherited_;
   size_t answered_count_ = 0;
+  size_t guess_count_ = 0;  // For this epoch.
   rpc::Caller* caller_ = nullptr;
   std::optional<rpc::Caller::CallId> call_;
   io::Timer patience_{lane_.loop, [this] { GiveUp(); }};
