@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -81,6 +82,15 @@ TEST(UseMemory, WhatItHasForgottenCountsForAllKeys) {
     ASSERT_GE(memory.LastNotBy(key, 3, kStart), kStart + key * 1us);
   const Instant lately = kStart + (kCount - 60'000) * 1us;
   EXPECT_LT(memory.LastNotBy(kCount, 3, lately), lately);
+}
+
+TEST(UseMemory, OpenBugLoadsThatOutrunItTakeEachOthersKeysForTheirOwn) {
+  constexpr uint64_t kCount = 200'000;
+  StillLoop loop;
+  UseMemory memory(loop, 2 * kMiB);
+  Fill(memory, kCount);
+  const bool is_unused = memory.LastNotBy(kCount, 1, kStart) < kStart;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unused), "is_unused");
 }
 
 TEST(UseMemory, AnotherLaneCopiesOnlyTheVolumesThatItNeeds) {
