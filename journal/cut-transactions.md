@@ -23,9 +23,9 @@
 
 The number is the epoch divided by 2²⁴, so no log stores anything new. It travels in the step that names the home, so writes to one group have the same bytes as before. Every attempt names it, since the network may hold a first attempt until a second has landed and been lost.
 
-A refusal tells the home's number. A write that cannot have landed takes it and goes on, and the client remembers it for that range. Any other ends as `UNKNOWN`, unless the recovered copy has its result.
+A client takes the number from its route. The first build began with 0 instead, so in a cluster that had ever been recovered, a client's first transaction for a range [ended as `UNKNOWN`](bugs/an-old-recovery-gives-unknown.md) if its owner failed just then. A refusal tells the home's number. A write that cannot have landed takes it and goes on, and the client remembers it for that range. Any other ends as `UNKNOWN`, unless the recovered copy has its result.
 
-It costs each client one round trip for each recovered range. A join with a recovered neighbour raises the number too, so a transaction that is in doubt just then, and was never logged, gets a needless `UNKNOWN`.
+It costs a client one round trip if its route is from before the recovery. A join with a recovered neighbour raises the number too, so a transaction that is in doubt just then, and was never logged, gets a needless `UNKNOWN`.
 
 ## The bound
 

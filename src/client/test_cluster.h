@@ -100,10 +100,10 @@ class TestCluster {
     loop.Break(node);
   }
   const Route& RouteOf(std::string_view key) { return RangeOf(key).route; }
-  void Move(std::string_view key, const std::string& node) {
+  void Move(std::string_view key, const std::string& node, Epoch leap = 0) {
     Range& range = RangeOf(key);
     range.route.owner = {node, 0, node};
-    ++range.route.epoch;
+    range.route.epoch += 1 + leap;
     range.holds.clear();
   }
   // Gives the keys from `key` to the end of its range to the node.

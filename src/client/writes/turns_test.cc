@@ -215,6 +215,18 @@ TEST_F(TurnsTest, OnlyOneThatCannotHaveLandedGoesOnAfterItsHomesRecovery) {
   EXPECT_THAT(ValuesOf("a"), ElementsAre("1", "2", "4"));
 }
 
+TEST_F(TurnsTest, OneInDoubtOutlastsARecoveryFromBeforeItsRoute) {
+  Move("z", "c", 3 * kEpochLeap);
+  bool has_failed = false;
+  script = [&](const Call& call) {
+    if (call.type != kWrite || call.node != "c") return call.Serve();
+    if (!std::exchange(has_failed, true)) return call.Fail(Code::kUncertain);
+    call.recovery == 3 ? call.Serve()
+                       : call.Fail(Code::kRetry, fmt::format("{}3", wire::kHomeIsRecovered));
+  };
+  EXPECT_EQ(Await(PutAll({"a", "z"}, "1")), kOk);
+}
+
 TEST_F(TurnsTest, RandomWritesKeepTheirOrderThroughFaults) {
   const std::vector<std::string> keys = {"a", "b", "c", "d", "w", "x", "y", "z"};
   script = [&](const Call& call) {

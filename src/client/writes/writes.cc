@@ -140,12 +140,19 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
 
   void SetHome(size_t index) {
     key_ = spread_->keys[index];
-    NameRecovery(writes_.RecoveryAt(key_));
+    NameRecovery(0);
     ++step_count_;
     group_ = PartyInGroup(party_, spread_->groups[index]);
   }
 
+  // Before an attempt, which may be the first to land.
+  void GuessRecovery() {
+    if (fate_ != Fate::kUnlogged || was_told_recovery_) return;
+    if (const uint64_t guess = writes_.RecoveryAt(key_); guess != recovery_) NameRecovery(guess);
+  }
+
   void NameRecovery(uint64_t recovery) {
+    recovery_ = recovery;
     Buffer step;
     wire::EncodeOperation(step, wire::HomeStep(key_, recovery));
     char* const start = spread_->steps - step.size();
@@ -156,6 +163,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   // Only a write that has landed nowhere may go on.
   void OnRecovered(uint64_t recovery) {
     writes_.NoteRecovery(key_, recovery);
+    was_told_recovery_ = true;
     if (fate_ == Fate::kUnlogged) return NameRecovery(recovery);
     Raise(fate_, Fate::kInDoubt);
     Raise(outlook_, Outlook::kHopeless);
@@ -194,6 +202,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
       return false;
     }
     if (demand_ == Demand::kNewNumber && !TryRenumber()) return false;
+    if (spread_) GuessRecovery();
     attempt_ = ++writes_.attempt_count_;
     needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_, in_doubt()};
     return true;
@@ -486,6 +495,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   // Of the last attempt: its place among all of this client's, and the number that it followed.
   uint64_t attempt_ = 0;
   uint64_t sent_after_ = 0;
+  uint64_t recovery_ = 0;  // That its home step names.
+  bool was_told_recovery_ = false;
   Deadlines::Deadline deadline_;
 };
 
@@ -551,7 +562,7 @@ void Writes::FollowChainsOf(uint64_t group, const Write& write) {
 void Writes::ParkIfMoving(Write& write) {
   if (turns_.ProgressOf(write.party_) <= loop_.now() - kStallTime) return;
   write.is_parked_ = true;
-  parked_[write.party_][write.turn_] = &write;
+  parked_[write.party_].writes[write.turn_] = &write;
   parked_timer_.Within(kStallTime);
 }
 
@@ -559,10 +570,11 @@ void Writes::BeginParked() {
   while (const auto candidate = turns_.TakeCandidate()) {
     const auto& [party, turn] = *candidate;
     const auto parked = parked_.find(party);
-    if (parked == parked_.end() || !parked->second.contains(turn) || !turns_.TryToBegin(turn))
+    if (parked == parked_.end() || !parked->second.writes.contains(turn) ||
+        !turns_.TryToBegin(turn))
       continue;
-    Write& write = *parked->second.extract(turn).mapped();
-    if (parked->second.empty()) parked_.erase(parked);
+    Write& write = *parked->second.writes.extract(turn).mapped();
+    if (parked->second.writes.empty()) parked_.erase(parked);
     write.CountPatienceFromProgress();
     Join(write);
     dispatcher_.Unpark(write);
@@ -572,8 +584,10 @@ void Writes::BeginParked() {
 void Writes::UnparkStalled() {
   for (auto next = parked_.begin(); next != parked_.end();) {
     const auto parked = next++;
-    if (turns_.ProgressOf(parked->first) > loop_.now() - kStallTime) continue;
-    for (const auto& [turn, write] : parked->second) {
+    // Not by its age, as the review that parked them may itself have taken that long.
+    const Instant progress = turns_.ProgressOf(parked->first);
+    if (std::exchange(parked->second.progress, progress) != progress) continue;
+    for (const auto& [turn, write] : parked->second.writes) {
       write->CountPatienceFromProgress();
       dispatcher_.Unpark(*write);
     }
@@ -669,10 +683,10 @@ bool Writes::FloorHasPassed(uint64_t number) const {
 }
 
 uint64_t Writes::RecoveryAt(std::string_view key) const {
-  if (recoveries_.empty()) return 0;
   const RouteMap::Entry route = dispatcher_.locator().routes().Find(key);
-  const auto known = route ? recoveries_.find(route->range.id) : recoveries_.end();
-  return known != recoveries_.end() ? known->second : 0;
+  if (route == nullptr) return 0;
+  const auto told = recoveries_.find(route->range.id);
+  return std::max(wire::RecoveryOf(route->epoch), told != recoveries_.end() ? told->second : 0);
 }
 
 void Writes::NoteRecovery(std::string_view key, uint64_t recovery) {

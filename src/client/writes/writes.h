@@ -107,7 +107,11 @@ class Writes {
   absl::flat_hash_map<RangeId, uint64_t> recoveries_;
   bool any_awaits_branch_ = false;
   Turns turns_;
-  absl::flat_hash_map<uint64_t, absl::flat_hash_map<Turns::Serial, Write*>> parked_;  // By party.
+  struct Parked {
+    absl::flat_hash_map<Turns::Serial, Write*> writes;
+    Instant progress = Instant::min();  // At the timer's last look.
+  };
+  absl::flat_hash_map<uint64_t, Parked> parked_;  // By party.
   io::Timer parked_timer_{loop_, [this] { UnparkStalled(); }};
   // The highest numbers that have ended as unknown.
   uint64_t last_unknown_ = 0;
