@@ -87,6 +87,24 @@ def test_a_load_takes_any_number_of_range_deletes_and_ends_the_feed(primary, clu
         reader.execute_command("FEED", "READ", cursor)
 
 
+def test_keys_of_one_deadline_stay_together_after_a_rehearsal(primary, cluster, tmp_path):
+    secondary, client, reader = cluster, primary.patient(), cluster.patient()
+    secondary.run("split", "m")
+    with Backup(primary, tmp_path / "backup").running() as backup:
+        backup.next_point()
+        deadline = int(time.time() * 1000) + 4000
+        for key in "az":
+            client.set(key, "held", pxat=deadline)
+    wait_until(lambda: time.time() * 1000 > deadline + 100)
+    # Only the lower range logs the time.
+    reader.set("brief", 1, px=1)
+    wait_until(lambda: reader.get("brief") is None)
+    secondary.run("demote", "--to-follow", backup.folder)
+    with Following(secondary, backup.folder):
+        wait_until(lambda: shown_point(secondary))
+        assert reader.get("a") == reader.get("z")
+
+
 @pytest.mark.injects_faults
 def test_a_demotion_reaches_the_other_ranges_while_the_first_is_out_of_service(new_cluster):
     cluster = new_cluster

@@ -12,7 +12,7 @@ Phase Phase::Then(Phase next) const {
   next.mended = next.anew == 0 ? mended : std::max(mended + 1, next.anew);
   if (!read_only()) next.mended = 0;  // So it tells whether anything was loaded since.
   next.promoted = next.read_only() || next.point.empty() ? promoted : next.point;
-  next.expired = expired;
+  next.expired = std::max(expired, next.expired);
   return next;
 }
 

@@ -37,8 +37,13 @@ absl::Status Phases::Demote(const std::string& primary, uint64_t folder) {
   do {
     WEIR_TRY(DemoteEach());
     WEIR_TRY(Refresh());
-    if (phase().read_only() && !is_bound())
-      WEIR_TRY(Propose({.kind = log::Phase::Kind::kShown, .primary = primary, .folder = folder}));
+    // Some ranges may have logged any time up to now, and all must have the same.
+    if (phase().read_only() && !is_bound()) {
+      WEIR_TRY(Propose({.kind = log::Phase::Kind::kShown,
+                        .primary = primary,
+                        .folder = folder,
+                        .expired = kEndOfTime}));
+    }
   } while (!phase().read_only() || !is_bound());
   return absl::OkStatus();
 }
@@ -58,7 +63,7 @@ absl::Status Phases::DemoteEach() {
         carried = std::move(next);
         CoverEachRange(sweep, carried);
       });
-  const absl::Status status = session_.Insist("reach all ranges", [&] {
+  absl::Status status = session_.Insist("reach all ranges", [&] {
     sweep.Reset();
     CoverEachRange(sweep, carried);
   });

@@ -172,6 +172,15 @@ class Promotion {
 
   // It does nothing if the cluster has left the phase that was judged.
   absl::Status MakeWritable() {
+    // A writable range has the true time. So none may still show the keys that have expired since.
+    if (const log::Phase shown = phase(); shown.follows() && !shown.point.empty()) {
+      log::Phase hidden = shown;
+      hidden.kind = log::Phase::Kind::kHidden;
+      WEIR_TRY(conductor_.phases().Propose(hidden));
+      if (phase().rank() != shown.Then(hidden).rank() || phase().kind != hidden.kind ||
+          conductor_.phases().is_spoiled())
+        return absl::OkStatus();
+    }
     is_in_doubt_ = true;
     WEIR_TRY(conductor_.phases().Propose(
         {.primary = phase().primary, .point = phase().point, .folder = phase().folder}));

@@ -34,9 +34,12 @@ std::optional<std::vector<log::Mutation>> MutationsIn(std::string_view rows, con
 
 }  // namespace
 
+// A proposal may ask for a later time, or show a later point. The clocks say how far that goes.
 void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
-  if (!request.after || request.phase.kind != Kind::kHidden) return Enter(to, request);
   wire::EnterPhase proposal = request;
+  UnixMs& wanted = proposal.phase.expired;
+  if (request.phase.kind == Kind::kHidden) wanted = std::max(wanted, request.phase.point.time);
+  if (!request.after || wanted <= log_.state().secondary.phase.expired) return Enter(to, request);
   proposal.key = {};
   const Moment moment = lane_.clocks.Now();
   time_.clocks().Await(
@@ -45,7 +48,8 @@ void SecondaryRange::Serve(rpc::ReplyTo to, const wire::EnterPhase& request) {
         if (!now || !log_.serving())
           return lane_.server.Fail(to, Code::kRetry, "the range has no quorum");
         log::Phase& phase = proposal.phase;
-        phase.expired = std::max(phase.expired, std::min(phase.point.time, now->earliest));
+        phase.expired =
+            std::max(log_.state().secondary.phase.expired, std::min(phase.expired, now->earliest));
         Enter(to, proposal);
       }));
 }
