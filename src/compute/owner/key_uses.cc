@@ -191,11 +191,14 @@ KeyUses::Range::~Range() {
 }
 
 bool KeyUses::Range::KeepsOff(const Keys& keys, Sender sender, Instant now) {
-  if (reservation_->sender == sender || !reservation_->span.view().Overlaps(keys.span))
-    return false;
-  if (now < reservation_->since + kReservationLength) return true;
-  reservation_.reset();
-  return false;
+  if (reservations_.front().sender == sender) return false;
+  const auto overlaps = [&](const Reservation& one) { return one.span.view().Overlaps(keys.span); };
+  // A single one costs little, and may yet serve a write that takes longer.
+  const bool is_single = reservations_.size() == 1;
+  std::erase_if(reservations_, [&](const Reservation& one) {
+    return now >= one.since + kReservationLength && (!is_single || overlaps(one));
+  });
+  return std::ranges::any_of(reservations_, overlaps);
 }
 
 bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Place& place) {
@@ -287,26 +290,45 @@ KeyUses::Range::Verdict KeyUses::Range::Judge(const Pending& write) const {
   if (write.was_overtaken) return Verdict::kOvertaken;
   const bool was_used = WasUsed(write, std::max(write.due, write.unused_until));
   if (!was_used) write.unused_until = past_.used_at();
-  const bool is_overtaken = was_used && !(HasReservation(write) && reservation_->since < write.due);
+  const bool is_overtaken = was_used && !WasReservedInTime(write);
   return is_overtaken ? Verdict::kOvertaken : Verdict::kMayBeLogged;
 }
 
-bool KeyUses::Range::HasReservation(const Pending& write) const {
-  return reservation_ && reservation_->sender == write.sender &&
-         reservation_->span.view() == write.span.view();
+bool KeyUses::Range::WasReservedInTime(const Pending& write) const {
+  return std::ranges::any_of(reservations_, [&](const Reservation& one) {
+    return one.IsFor(write.span.view(), write.sender) && one.since < write.due;
+  });
 }
 
-void KeyUses::Range::Reserve(const Place& place) {
+uint64_t KeyUses::Range::ReservationOf(const KeySpan& keys, Sender sender) const {
+  const auto found = std::ranges::find_if(
+      reservations_, [&](const Reservation& one) { return one.IsFor(keys, sender); });
+  return found != reservations_.end() ? found->id : 0;
+}
+
+uint64_t KeyUses::Range::Reserve(const KeySpan& keys, Sender sender) {
   const Instant now = lane_.loop_.ExactNow();
-  if (!reservation_ || now >= reservation_->since + kReservationLength)
-    reservation_ = {place->span, place->sender, now};
+  std::erase_if(reservations_,
+                [now](const Reservation& one) { return now >= one.since + kReservationLength; });
+  const auto is_in_way = [&](const Reservation& one) {
+    return one.sender != sender || one.span.view().Overlaps(keys);
+  };
+  if (reservations_.size() < kGroupCountMax && std::ranges::none_of(reservations_, is_in_way))
+    reservations_.push_back({KeptKeySpan(keys), sender, now, lane_.loop_.Random() | 1});
+  return ReservationOf(keys, sender);
+}
+
+uint64_t KeyUses::Range::EndReservation(const KeySpan& keys, Sender sender) {
+  const uint64_t id = ReservationOf(keys, sender);
+  std::erase_if(reservations_, [id](const Reservation& one) { return one.id == id; });
+  return id;
 }
 
 void KeyUses::Range::OnLogged(Place place, Position mark) {
   if (place == nullptr) return;
   WEIR_CHECK(place->pause_count.has_value());
   if (!uncommitted_.empty()) WEIR_CHECK(uncommitted_.back().mark <= mark);
-  if (HasReservation(*place)) reservation_.reset();
+  if (has_reservations()) EndReservation(place->span.view(), place->sender);
   const KeySlots::Key first_key =
       place->hashes.empty() ? 0 : KeySlots::KeyOf(place->hashes.front());
   uncommitted_.Push({mark, place->due, *place->pause_count, first_key, std::move(place)});

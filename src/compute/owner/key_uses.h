@@ -208,7 +208,7 @@ class KeyUses::Range {
   bool HasNotedRead(Instant noted) const { return noted >= serving_since_; }
   // If so, the request gets kRetry, and is not noted.
   bool IsReserved(const Keys& keys, Sender sender, Instant now) {
-    return reservation_ && KeepsOff(keys, sender, now);
+    return !reservations_.empty() && KeepsOff(keys, sender, now);
   }
   // True if it meets another sender, and so must await the witnesses. `now` must have been read
   // after the request came, and the turn's own time may be from before a freeze.
@@ -252,7 +252,12 @@ class KeyUses::Range {
   }
   // Keeps other senders off an overtaken write's keys for a while, so that it can come again with a
   // later due time. Otherwise one that always takes long would never be logged.
-  void Reserve(const Place& place);
+  void Reserve(const Place& place) { Reserve(place->span.view(), place->sender); }
+  // The same for a part of such a write, until it has voted. Both return the id of the reservation
+  // that the keys have for that sender, or 0.
+  uint64_t Reserve(const KeySpan& keys, Sender sender);
+  uint64_t EndReservation(const KeySpan& keys, Sender sender);
+  bool has_reservations() const { return !reservations_.empty(); }
   // It has committed once the commit point reaches `mark`.
   void OnLogged(Place place, Position mark);
   void OnCommit(Position commit);
@@ -273,16 +278,20 @@ class KeyUses::Range {
   };
 
   struct Reservation {
+    bool IsFor(const KeySpan& keys, Sender of) const { return sender == of && span.view() == keys; }
+
     KeptKeySpan span;
     Sender sender;
     Instant since;
+    uint64_t id = 0;
   };
 
+  uint64_t ReservationOf(const KeySpan& keys, Sender sender) const;
   bool KeepsOff(const Keys& keys, Sender sender, Instant now);
   Verdict Judge(const Pending& write) const;
   bool WasUsed(const Pending& write, Instant since) const;
   bool HasPendingWrite(const Keys& keys, Sender sender) const;
-  bool HasReservation(const Pending& write) const;
+  bool WasReservedInTime(const Pending& write) const;
 
   KeyUses& lane_;
   const Instant began_;
@@ -292,7 +301,8 @@ class KeyUses::Range {
   List listed_;
   List spanning_;
   Fifo<Logged> uncommitted_;
-  std::optional<Reservation> reservation_;  // No other sender has used its keys since.
+  // All of one sender, and one for each of its groups. No other has used their keys since.
+  std::vector<Reservation> reservations_;
   WaitQueue<Held> reads_;
 };
 

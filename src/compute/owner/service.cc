@@ -366,6 +366,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       range->Serve(call);
       return lane_.replies.Succeed(to, {});
     }
+    if (call.kind == Kind::kReserve) {
+      const KeySpan keys = KeyUses::Keys::Of(operations_, first).span;
+      return lane_.replies.Succeed(to, Encoded(range->uses().Reserve(keys, call.sender)));
+    }
     if (call.kind == Kind::kPrepare && !range->uses().HasNotedWrite(to.noted)) {
       if (const auto due = range->uses().NeedsRecall(call))
         return RetryAfterRecall(to, *range, *due);

@@ -24,6 +24,9 @@ struct IntentCall {
     // To the home, whose key its one step names. Unless the intent is still needed, the home sends
     // a kFinish. The answer says nothing.
     kAsk,
+    // From the home, whose long write was overtaken. Its two steps name the ends of the keys that
+    // are to be kept for that sender's next attempt. The answer is the reservation's id, or 0.
+    kReserve,
   };
 
   Kind kind = Kind::kPrepare;
@@ -37,19 +40,20 @@ struct IntentCall {
   Fixed64 number;
   uint64_t floor_distance = 0;
   Fixed64 party;
-  Fixed64 sender;           // By the rule for late writes.
+  Fixed64 sender;           // By the rule for late writes. Also for kReserve.
   uint64_t due_in_us = 0;   // Only a guess at the part, which spares it work.
   uint64_t overdue_us = 0;  // Likewise, once it is due.
 
   void PutTo(Writer& out) const {
     out(kind, intent, operations);
     if (kind != Kind::kFinish) out(own_key, rank);
+    if (kind == Kind::kReserve) out(sender);
     if (kind == Kind::kPrepare)
       out(client, number, floor_distance, party, sender, due_in_us, overdue_us);
   }
   [[nodiscard]] bool GetFrom(Reader& in) {
-    return in(kind, intent, operations) && kind <= Kind::kAsk &&
-           (kind == Kind::kFinish || in(own_key, rank)) &&
+    return in(kind, intent, operations) && kind <= Kind::kReserve &&
+           (kind == Kind::kFinish || in(own_key, rank)) && (kind != Kind::kReserve || in(sender)) &&
            (kind != Kind::kPrepare ||
             in(client, number, floor_distance, party, sender, due_in_us, overdue_us));
   }
@@ -70,10 +74,11 @@ struct Vote {
     WEIR_FIELDS(key, size, offset, bytes, deadline, watch, is_shared)
   };
 
-  uint64_t unused_us = 0;  // For so long, no other sender had used the keys.
-  std::string_view keys;   // One after another, in order.
-  UnixMs time = 0;         // The range's.
-  WEIR_FIELDS(unused_us, keys, time)
+  uint64_t unused_us = 0;    // For so long, no other sender had used the keys.
+  std::string_view keys;     // One after another, in order.
+  UnixMs time = 0;           // The range's.
+  uint64_t reservation = 0;  // Nor has any since this one was made.
+  WEIR_FIELDS(unused_us, keys, time, reservation)
 };
 
 struct IntentBatch {

@@ -13,6 +13,7 @@ using Kind = wire::IntentCall::Kind;
 constexpr Duration kFirstPatience = 20ms;
 // Its own steps, a value that one of them rewrites, and the home's key for each part.
 constexpr size_t kDeliveriesSizeMax = 3 * kMiB;
+constexpr size_t kReservationCountMax = 4 * kGroupCountMax;
 constexpr uint64_t kUnusedUsMax = 1h / 1us;
 
 Counter decided("weir_owner_transactions_total", "Transactions across groups that were decided");
@@ -173,6 +174,17 @@ void Coordinator::Deliver(log::IntentId intent) {
                     *this);
 }
 
+void Coordinator::ReserveParts(const Transaction& transaction) {
+  for (uint32_t part = 0; part < transaction.part_count(); ++part) {
+    operations_.Clear();
+    transaction.PutEnds(part, operations_);
+    messenger_.Send({.kind = Kind::kReserve,
+                     .operations = operations_.view(),
+                     .sender = transaction.origin_.sender},
+                    *this);
+  }
+}
+
 void Coordinator::OnAsked(const wire::IntentCall& ask) {
   if (log_.state().deliveries.Has(ask.intent)) return;
   const auto found = running_.find(ask.intent);
@@ -192,6 +204,7 @@ void Coordinator::OnAsked(const wire::IntentCall& ask) {
 }
 
 void Coordinator::OnAnswer(const Messenger::Sent& call, Code code, std::string_view body) {
+  if (call.kind == Kind::kReserve) return OnReserved(code, body);
   const auto found = running_.find(call.intent);
   if (found == running_.end()) {
     if (call.kind == Kind::kPrepare) {
@@ -209,6 +222,12 @@ void Coordinator::OnAnswer(const Messenger::Sent& call, Code code, std::string_v
   if (call.kind == Kind::kPrepare) OnVote(*transaction, part, code, body);
   if (stage == Stage::kIdle) running_.erase(call.intent);
   Advance(*transaction);
+}
+
+void Coordinator::OnReserved(Code code, std::string_view body) {
+  if (reserved_at_.size() >= kReservationCountMax) reserved_at_.clear();
+  if (uint64_t id = 0; code == Code::kOk && Decode(body, id) && id != 0)
+    reserved_at_.try_emplace(id, lane_.loop.ExactNow());
 }
 
 void Coordinator::OnFinished(log::IntentId intent, Code code) {
@@ -240,7 +259,11 @@ void Coordinator::OnVote(Transaction& transaction, uint32_t part, Code code,
     return fail(Code::kBusy, "another owner sent a malformed vote");
   if (transaction.origin_.sender == kNobody) return;
   const auto unused_us = static_cast<int64_t>(std::min(vote.unused_us, kUnusedUsMax));
-  transaction.last_use_ = std::max(transaction.last_use_, lane_.loop.ExactNow() - unused_us * 1us);
+  // That is late by the vote's commit and its way here, which for a long one may exceed the lease.
+  Instant use = lane_.loop.ExactNow() - unused_us * 1us;
+  if (const auto reserved = reserved_at_.extract(vote.reservation))
+    use = std::min(use, reserved.mapped());
+  transaction.last_use_ = std::max(transaction.last_use_, use);
 }
 
 }  // namespace weir::owner

@@ -94,6 +94,9 @@ class Coordinator final : Messenger::Listener {
   // Those have just been logged.
   void OnDecided(Transaction& transaction);
 
+  // For one that was overtaken and will come again: see KeyUses::Range::Reserve().
+  void ReserveParts(const Transaction& transaction);
+
   void OnAsked(const wire::IntentCall& ask);
   void OnProgress() {
     while (!undelivered_.empty() && undelivered_.front().first <= log_.commit())
@@ -119,6 +122,7 @@ class Coordinator final : Messenger::Listener {
   void Abort(log::IntentId intent, std::string_view key);
   void Deliver(log::IntentId intent);
   void OnAnswer(const Messenger::Sent& call, rpc::Code code, std::string_view body) override;
+  void OnReserved(rpc::Code code, std::string_view body);
   void OnFinished(log::IntentId intent, rpc::Code code);
   void OnVote(Transaction& transaction, uint32_t part, rpc::Code code, std::string_view body);
   void AskWitnesses();
@@ -131,6 +135,8 @@ class Coordinator final : Messenger::Listener {
   Fifo<std::pair<Position, log::IntentId>> undelivered_;  // Until they commit.
   Fifo<std::pair<Instant, uint64_t>> unwitnessed_;  // When they had all votes, and their tags.
   std::set<log::IntentId> stuck_;
+  // The parts' reservations had been made by these times. It is safe to forget any.
+  absl::flat_hash_map<uint64_t, Instant> reserved_at_;
   bool asks_witnesses_ = false;
   bool stopped_ = false;
   Buffer operations_;

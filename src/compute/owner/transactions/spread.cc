@@ -67,6 +67,11 @@ void Spread::PutPrepare(size_t part, Buffer& out) const {
   if (may_skip_) wire::EncodeOperation(out, {.kind = Kind::kIf, .key = KeyOf(part)});
 }
 
+void Spread::PutEnds(size_t part, Buffer& out) const {
+  const auto [lowest, highest] = std::ranges::minmax(StepsOf(part), {}, &Operation::key);
+  for (const Operation* step : {lowest, highest}) wire::EncodeOperation(out, {.key = step->key});
+}
+
 bool Spread::TakeVote(size_t part, const wire::Vote& vote) {
   parts_[part].time = vote.time;
   Reader reader(vote.keys);

@@ -36,6 +36,8 @@ class Spread {
   std::string_view KeyOf(size_t part) const { return StepsOf(part).front()->key; }
   // The operations of its Prepare.
   void PutPrepare(size_t part, Buffer& out) const;
+  // Two steps that name its lowest and its highest key.
+  void PutEnds(size_t part, Buffer& out) const;
   // False unless they are just the keys that the part was to read.
   [[nodiscard]] bool TakeVote(size_t part, const wire::Vote& vote);
 

@@ -235,8 +235,9 @@ Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
   wire::Vote vote{.keys = keys.view(), .time = time};
   if (call.sender != kNobody) {
     const Instant now = lane_.loop.ExactNow();
-    const Instant used =
-        uses_.LastUseNotBy(KeyUses::Keys::Of(write.steps, write.first_key()), call.sender);
+    const KeyUses::Keys used_keys = KeyUses::Keys::Of(write.steps, write.first_key());
+    const Instant used = uses_.LastUseNotBy(used_keys, call.sender);
+    vote.reservation = uses_.EndReservation(used_keys.span, call.sender);
     vote.unused_us = (now - std::clamp<Instant>(used, now - 1h, now)) / 1us;
   }
   Effect effect{.outcomes = std::move(shared_.outcomes)};

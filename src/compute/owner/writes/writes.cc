@@ -295,7 +295,10 @@ bool Writes::RefuseIfLate(const Attempt& write) {
     lane_.replies.Fail(write.to, Code::kRetry, "the write's deadline is not by its owner's clock");
     return true;
   }
-  if (write.insists && !write.in_doubt) uses_.Reserve(write.place);
+  if (write.insists && !write.in_doubt) {
+    uses_.Reserve(write.place);
+    if (write.across) coordinator_.ReserveParts(*write.across);
+  }
   write.in_doubt ? LogRefusal(write) : Refuse(write.to, Refusal::kOvertaken);
   return true;
 }

@@ -604,6 +604,34 @@ TEST_F(Intents, ALateOneIsRefusedOnlyIfAnotherHasUsedAPartsKey) {
   EXPECT_EQ(scene_.Get("a"), "1");
 }
 
+TEST_F(Intents, ALongOneThatWasOvertakenInAPartGetsThroughWhenItComesAgain) {
+  Buffer steps;
+  for (const char* key : {"a", "x", "y"}) wire::EncodeOperation(steps, Add(key, 1));
+  for (int count = 0; count < 1000; ++count) {
+    scene_.After(count * 1ms, [this, count] { Begin({Add(count % 2 == 0 ? "x" : "y", 0)}); });
+  }
+  uint64_t number = uint64_t{1} << 62;
+  const auto write_slowly = [&] {
+    const uint64_t due = scene_.Call(wire::Extend{}).value().clock + 20ms / 1ns;
+    scene_.Pass(50ms);
+    return scene_
+        .Call(wire::Write{.client = 5,
+                          .number = ++number,
+                          .operations = steps.view(),
+                          .party = 10'000,
+                          .lease_period = 1,
+                          .deadline = due,
+                          .insists = {true}})
+        .has_value();
+  };
+  EXPECT_FALSE(write_slowly());
+  EXPECT_TRUE(write_slowly());
+  const Call& other = Begin({Add("x", 0)});
+  scene_.Pass(50ms);
+  EXPECT_EQ(other.code, Code::kOk);
+  scene_.Pass(2s);
+}
+
 // Far more come than the lock can serve before they are due.
 TEST_F(Intents, ALockGoesOnlyToThoseThatCanStillBeDecided) {
   std::deque<std::string> keys;
