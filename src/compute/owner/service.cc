@@ -1,5 +1,7 @@
 #include "compute/owner/service.h"
 
+#include <fmt/core.h>
+
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
