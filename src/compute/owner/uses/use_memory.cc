@@ -1,6 +1,7 @@
 #include "compute/owner/uses/use_memory.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace weir::owner {
 namespace {
@@ -18,9 +19,9 @@ Instant UseMemory::LastNotBy(uint64_t hash, Sender sender, Instant since) const 
       last = std::max(last, found->second.LastNotBy(sender));
   };
   search(open_);
-  for (auto volume = closed_.rbegin(); volume != closed_.rend(); ++volume) {
-    if (volume->any.last() < std::max(since, last)) break;
-    search(*volume);
+  for (const Volume& volume : std::views::reverse(closed_)) {
+    if (volume.any.last() < std::max(since, last)) break;
+    search(volume);
   }
   return last;
 }
