@@ -10,4 +10,6 @@
 The home decides this, since a part does not know the due time well enough to tell whether its vote will be in time.
 With that alone, 3 of 20 passed: the home dates a part's last use from the vote's arrival, which is late by a commit. So the vote names its reservation, and the home knows when that was confirmed.
 
+**This is only partly fixed.** In five runs of the tester's load on a crowded machine, 2, 5, 6, 15 and 16 of 20 passed, with up to 14 refusals in a row. With all keys in one group, all 20 passed. The cause of the rest is not known, and no test shows it.
+
 **Test.** `Intents.ALongOneThatWasOvertakenInAPartGetsThroughWhenItComesAgain`.
