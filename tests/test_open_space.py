@@ -92,3 +92,22 @@ def test_deleted_values_give_their_space_back_beside_compressible_ones(new_clust
     before = file_bytes(cluster)
     pipelined(client, [("DEL", trip + "photo") for trip in trips])
     promise(comes_true(lambda: file_bytes(cluster) < before / 2, 20), "nothing was swept")
+
+
+@open_bug("a copy counts as a quarter of its unpacked size, so a spare seems to lack room")
+def test_an_empty_spare_takes_all_compressed_copies_of_a_lost_node(new_cluster):
+    cluster = new_cluster
+    cluster.up(**SMALL, disk_limit=LIMIT, memtable_size="4MiB")
+    client = cluster.redis()
+    for number in range(600):
+        wait_until(lambda: is_taken(client, {f"map/{number:04}": bytes(500_000)}))
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-0")
+    cluster.run("node", "lost", "memory-0", check=False)
+
+    def settled():
+        status = cluster.status()
+        return (status["healthy"] or "node has room" in str(status["problems"])) and status
+
+    status = wait_until(settled, timeout=300)
+    promise(status["healthy"], status["problems"])
