@@ -29,7 +29,7 @@ void InputDates::OnEmpty(Instant time) {
   if (time < std::max({held_until_, full_until_, handshake_until_})) return;
   since_ = std::max(since_, time);
   held_until_ = full_until_ = Instant::min();
-  if (!marks_.empty()) marks_ = {};
+  while (!marks_.empty()) marks_.Pop();
 }
 
 void InputDates::OnRead(size_t size, bool emptied, Instant began, Instant ended, AskKernel ask) {
