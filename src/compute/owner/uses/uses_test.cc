@@ -35,7 +35,8 @@ TEST(Use, NoneIsMissedHoweverTheyAreMergedOrPassedOn) {
     const Sender sender = random() % 3;
     if (const uint64_t choice = random() % 4; choice == 0) {
       uses[one].Merge(Use(uses[other]));
-      for (const auto& [by, time] : truths[other]) truths[one][by] = std::max(truths[one][by], time);
+      for (const auto& [by, time] : truths[other])
+        truths[one][by] = std::max(truths[one][by], time);
     } else if (choice == 1) {
       uses[one] = Use::FromWire(uses[one].ToWire(now), now);
     } else {
