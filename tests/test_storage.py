@@ -235,7 +235,6 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
     assert patiently(lambda: client.get("z")) == b"upper"
 
 
-@pytest.mark.long_lease
 def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(new_cluster):
     cluster = new_cluster
     cluster.up(**LONG_TURNS)
