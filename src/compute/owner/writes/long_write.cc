@@ -1,9 +1,30 @@
 #include "compute/owner/writes/long_write.h"
 
+#include "common/base/key_words.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::owner {
 namespace {
+
+// Sorting the entries themselves would take several times as long, and much of a write's patience.
+// All keys have their first `shared_size` bytes in common.
+void WantInOrder(Values& values, std::span<const Operation> steps, size_t shared_size) {
+  struct Ranked {
+    uint64_t word;
+    const Operation* step;
+  };
+  std::vector<Ranked> sorted;
+  sorted.reserve(steps.size());
+  for (const Operation& step : steps) {
+    if (!wire::IsBlind(step)) sorted.push_back({LeadingWord(step.key.substr(shared_size)), &step});
+  }
+  std::ranges::sort(sorted, [](const Ranked& a, const Ranked& b) {
+    return a.word != b.word ? a.word < b.word : a.step->key < b.step->key;
+  });
+  values.Reserve(sorted.size());
+  for (const Ranked& one : sorted) values.Want({one.step, 1}, /*has_deadlines=*/true);
+  values.Sort();
+}
 
 void Examine(LongWrite& write, uint32_t level) {
   const bool decoded = wire::DecodeOperations(write.request.operations, write.operations);
@@ -17,8 +38,7 @@ void Examine(LongWrite& write, uint32_t level) {
   write.puts = wire::HasPut(write.operations);
   write.uses_watches = std::ranges::any_of(write.operations, wire::UsesWatch);
   write.sets_deadlines = std::ranges::any_of(write.operations, wire::SetsDeadline);
-  write.values.Want(write.operations, /*has_deadlines=*/true);
-  write.values.Sort();
+  WantInOrder(write.values, write.operations, SharedPrefixSize(lowest->key, highest->key));
 }
 
 }  // namespace

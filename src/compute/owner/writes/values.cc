@@ -2,9 +2,20 @@
 
 #include <algorithm>
 
+#include "common/base/key_words.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::owner {
+namespace {
+
+// Byte order without a call, as a long write makes millions of these comparisons.
+constexpr auto kPrecedes = [](std::string_view a, std::string_view b) {
+  const size_t shared = SharedPrefixSize(a, b);
+  return shared < b.size() &&
+         (shared == a.size() || static_cast<uint8_t>(a[shared]) < static_cast<uint8_t>(b[shared]));
+};
+
+}  // namespace
 namespace {
 
 // Of one value. More are not worth looking through after each write.
@@ -82,7 +93,8 @@ bool Values::KnowsAll(std::span<const Operation> steps) const {
 void Values::SortFrom(size_t first) {
   const std::span<Entry> rest = entries().subspan(first);
   if (rest.size() < 2) return;
-  if (!std::ranges::is_sorted(rest, {}, &Entry::key_)) std::ranges::sort(rest, {}, &Entry::key_);
+  if (!std::ranges::is_sorted(rest, kPrecedes, &Entry::key_))
+    std::ranges::sort(rest, kPrecedes, &Entry::key_);
   Entry* kept = rest.data();
   for (Entry& entry : rest.subspan(1)) {
     if (entry.key_ == kept->key_) {
@@ -98,7 +110,7 @@ void Values::SortFrom(size_t first) {
 }
 
 Values::Entry* Values::Find(std::string_view key) {
-  const auto found = std::ranges::lower_bound(entries_, key, {}, &Entry::key_);
+  const auto found = std::ranges::lower_bound(entries_, key, kPrecedes, &Entry::key_);
   return found != entries_.end() && found->key_ == key ? found : nullptr;
 }
 
