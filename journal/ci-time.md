@@ -203,3 +203,6 @@ Nothing else was done about the length. By estimate, compiling the tests without
 
 **Not done.** Stopping the run at a failure of lint would hide the tests' failures until the next run. The long lease is not the default for tests without faults: a conservative reading of the tests' source found only 50 such tests, and those of the benchmark, the examples and a few others got the mark by hand.
 The other kinds of false failure, such as set-ups that wait for the planner's luck, are untouched.
+
+**A whole run** at 8baca059 took 53 minutes, so the aim of 35 is not met. The sanitizer builds and a third of lint had cold caches, and took 14,700 s of CPU. The GCC build was warm, and took 46 s. With warm caches all four should take a few minutes; that run has not been timed.
+The rest is the tests' reserved cores: the process tests' wall times add up to 6,400 s for the release build, 8,000 s under ASan and 9,900 s under TSan, on two to six cores each.

@@ -32,3 +32,5 @@ The model of transactions had no deadlines, and the simulator let each value exp
 - The simulator's clients now give two keys one deadline, and read them until it has passed: by transactions of other homes, and by scans and `MGET`s of many ranges. No read may show just one. With the old erasure put back, 4 of the first 2,500 seeds failed.
 
 I first meant to have the search for a linearization expire such keys together. That would reject legal histories: a deadline can pass between the home's look at its clocks and its commit, so a key may outlive its twin by that long in a transaction that reads only the one.
+
+A tester's script that watches an expired key had 1 of 20 `EXEC`s fail on the final build, in a run that shared four cores with a flood. It then had none of 200 on cores of its own. A take-over or a slow reading of the clocks would explain that legally, but it was not traced.
