@@ -351,6 +351,8 @@ ssize_t SocketStream::Receive(std::span<char> room) {
     if (watched_since_ != Instant::max()) watched_since_ = now.steady;
     dates_.OnRead(count, /*emptied=*/std::cmp_less(count, room.size()), began, now.steady,
                   [this] { return AskForFlow(); });
+    const int on = 1;
+    setsockopt(socket().get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
   }
   loop().totals().Add(LoopTotals::kReceives);
   loop().totals().Add(LoopTotals::kReceiving, Now() - began);
