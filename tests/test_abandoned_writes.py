@@ -13,7 +13,7 @@ from conftest import managed_cluster
 from network import CLIENTS, Network
 from recorded.history import FENCE_S
 from recorded.recorder import encode
-from test_fencing import ask, connect, reply_to, write
+from test_fencing import ask, connect, frozen, reply_to, write
 from test_promises import in_own_process
 from stalled_threads import TracingRefused, stalled
 from waiting import wait_until
@@ -75,6 +75,43 @@ def miss_only_the_owner_at_each_port(folder):
 
 def test_a_port_that_misses_only_the_owner(tmp_path):
     in_own_process(miss_only_the_owner_at_each_port, tmp_path)
+
+
+def hold_a_write_back(cluster, network, turn, port_pause_s):
+    """Whether the cut held the write up. Without TCP_NODELAY, its client's kernel keeps it until
+    the command before it is acknowledged."""
+    key = f"trip/{turn}".encode()
+    cluster.run("move", "trip", "compute-1")
+    other = cluster.patient(1)
+    other.get(key)
+    with connect(cluster, "proxy-0") as client:
+        for _ in range(20):  # Prompt replies make the port's kernel delay its acknowledgments.
+            write(client, key, b"requested")
+        network.cut([cluster.node("proxy-0")], [cluster.node("compute-1")])
+        assert ask(client, b"PING") == "+PONG"
+        with frozen(cluster, "proxy-0") if port_pause_s else contextlib.nullcontext():
+            client.sendall(encode((b"SET", key + b"/before", b"started")))
+            client.sendall(encode((b"SET", key, b"started")))
+            time.sleep(port_pause_s)
+        time.sleep(FENCE_S - port_pause_s)
+        other.set(key, "completed")
+        network.heal()
+        replies = [reply_to(client), reply_to(client)]
+    assert other.get(key) == b"completed"
+    return "another connection" in replies[1]
+
+
+def hold_writes_back(folder):
+    network, turns = Network(), itertools.count()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=2, proxies=1)
+        for port_pause_s in [0, 0.03] * 2:
+            wait_until(lambda: hold_a_write_back(cluster, network, next(turns), port_pause_s),
+                       timeout=180)
+
+
+def test_a_write_that_its_clients_kernel_holds_back(tmp_path):
+    in_own_process(hold_writes_back, tmp_path)
 
 
 def cut_off_with_memory_nodes(folder):

@@ -56,6 +56,7 @@ struct Peer {
         dates.OnRead(arriving.size(), /*emptied=*/true, now, now, [this] {
           return io::InputDates::Flow{.packet_size_max = inflow.packet_size_max};
         });
+        dates.OnAcknowledged(now, 0ns);
         unsent.Consume(arriving.size());
       }
       if (!unused.empty()) unused.Consume(receiver->OnData(unused.view()));

@@ -19,6 +19,10 @@ void InputDates::OnHandshake(Instant now, const Flow& flow) {
   handshake_until_ = now + kPause + 2 * flow.round_trip;
 }
 
+void InputDates::OnAcknowledged(Instant now, Duration round_trip) {
+  released_at_ = std::min(released_at_, now + kPause + 2 * round_trip);
+}
+
 void InputDates::OnEmptyAfterMessage(Instant time) {
   if (time >= std::max(full_until_, handshake_until_)) held_until_ = time;
   OnEmpty(time);
@@ -27,7 +31,8 @@ void InputDates::OnEmptyAfterMessage(Instant time) {
 void InputDates::OnEmpty(Instant time) {
   run_size_ = 0;
   if (time < std::max({held_until_, full_until_, handshake_until_})) return;
-  since_ = std::max(since_, time);
+  empty_at_ = std::max(empty_at_, time);
+  if (time >= released_at_) since_ = empty_at_;
   held_until_ = full_until_ = Instant::min();
   while (!marks_.empty()) marks_.Pop();
 }
@@ -35,7 +40,9 @@ void InputDates::OnEmpty(Instant time) {
 void InputDates::OnRead(size_t size, bool emptied, Instant began, Instant ended, AskKernel ask) {
   while (!marks_.empty() && marks_.front().start <= read_size_)
     since_ = std::max(since_, marks_.Pop().time);
+  empty_at_ = std::max(empty_at_, since_);
   sent_after_ = since_;
+  released_at_ = Instant::max();
   read_size_ += size;
   run_size_ += size;
   if (run_size_ >= kSmallSize || is_held()) {
@@ -47,7 +54,9 @@ void InputDates::OnRead(size_t size, bool emptied, Instant began, Instant ended,
     if (marks_.empty() || beyond >= marks_.back().start + kMarkSpacing)
       marks_.Push({beyond, began});
   }
-  if (emptied) OnEmpty(began);
+  if (!emptied) return;
+  since_ = empty_at_;  // A packet takes along all that was held back.
+  OnEmpty(began);
 }
 
 }  // namespace weir::io

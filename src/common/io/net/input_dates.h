@@ -15,6 +15,9 @@ namespace weir::io {
 // An empty socket proves nothing after this side may have held the peer back, by a full window or
 // by a handshake: what the peer or a relay has queued meanwhile is still to come, at any pace. So
 // the date stands until the peer has caught up, or until more has come than sockets can queue.
+//
+// Without TCP_NODELAY, the peer's kernel also holds a small packet back until the one before is
+// acknowledged. So until that has had time to work, new input is as old as the last.
 class InputDates {
  public:
   // Four times what Linux lets a socket queue by default.
@@ -32,7 +35,8 @@ class InputDates {
   };
   using AskKernel = absl::FunctionRef<Flow()>;
 
-  explicit InputDates(Instant opened_after) : since_(opened_after), sent_after_(opened_after) {}
+  explicit InputDates(Instant opened_after)
+      : empty_at_(opened_after), since_(opened_after), sent_after_(opened_after) {}
 
   // Of the bytes of the last read.
   Instant sent_after() const { return sent_after_; }
@@ -43,6 +47,8 @@ class InputDates {
   void OnHeldBack(Instant now, const Flow& flow);
   // The same for a handshake, behind which whole messages wait.
   void OnHandshake(Instant now, const Flow& flow);
+  // A packet has left that acknowledges all that was read.
+  void OnAcknowledged(Instant now, Duration round_trip);
   // All that had arrived by then has been read.
   void OnEmpty(Instant time);
   // The same, and the input has shown by its messages that the peer has no queue.
@@ -57,7 +63,9 @@ class InputDates {
     Instant time;
   };
 
-  Instant since_;  // The date of the next byte.
+  Instant empty_at_;                      // The next packet left the peer after that.
+  Instant since_;                         // The date of the next byte.
+  Instant released_at_ = Instant::min();  // What waited for an acknowledgment has come by then.
   Instant sent_after_;
   uint64_t read_size_ = 0;
   size_t run_size_ = 0;  // Read since the socket was last empty.

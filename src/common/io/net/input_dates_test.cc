@@ -63,6 +63,7 @@ class Connection {
     dates.OnRead(size, /*emptied=*/size < size_max, now, now, [this] {
       return InputDates::Flow{arrived_size_ - read_size_, kPacketSize, 2 * one_way_};
     });
+    dates.OnAcknowledged(now, 2 * one_way_);
     return sends_.front().time + one_way_ + kTick - dates.sent_after();
   }
 
@@ -109,6 +110,48 @@ TEST(InputDates, NoByteIsDatedLaterThanItWouldHaveArrivedAtAnOpenWindow) {
         connection.dates.OnEmpty(connection.now);
       } else if (random() % read_odds == 0) {
         ASSERT_GE(connection.Read(read_size) / 1us, 0) << "seed " << seed << ", tick " << tick;
+      }
+    }
+  }
+}
+
+// The client has one small packet under way at a time, and queues the rest until that is
+// acknowledged: by the node some time after its read, or by the node's kernel after 40 ms.
+TEST(InputDates, NoByteThatWaitedForAnAcknowledgmentIsDatedLate) {
+  constexpr Instant kNever = Instant::max();
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    const Duration one_way = kTick * (random() % 3 * random() % 20);
+    const auto happens = [&](uint64_t odds_bits) { return random() % (1 << odds_bits) == 0; };
+    const uint64_t send_bits = random() % 7, read_bits = random() % 7, reply_bits = random() % 7;
+    Instant now = Instant() + 1h;
+    InputDates dates(now);
+    // When the oldest byte was sent that is queued, in flight and unread.
+    Instant queued = kNever, flying = kNever, unread = kNever;
+    Instant arrives = kNever, kernel_acknowledges = kNever, may_send = now;
+    for (int tick = 0; tick < 20'000; ++tick, now += kTick) {
+      if (happens(send_bits)) queued = std::min(queued, now);
+      if (queued != kNever && now >= may_send) {
+        flying = std::exchange(queued, kNever);
+        arrives = now + one_way;
+        may_send = kNever;
+      }
+      if (now >= arrives) {
+        unread = std::min(unread, flying);
+        arrives = kNever;
+        kernel_acknowledges = now + 40ms;
+      }
+      if (unread == kNever) {
+        dates.OnEmpty(now);
+      } else if (happens(read_bits)) {
+        dates.OnRead(50, /*emptied=*/true, now, now, [] { return InputDates::Flow(); });
+        ASSERT_LE(dates.sent_after(), std::exchange(unread, kNever) + one_way) << "seed " << seed;
+      }
+      const bool replies = happens(reply_bits);
+      if (replies) dates.OnAcknowledged(now, 2 * one_way);
+      if (kernel_acknowledges != kNever && (replies || now >= kernel_acknowledges)) {
+        kernel_acknowledges = kNever;
+        may_send = now + one_way;
       }
     }
   }

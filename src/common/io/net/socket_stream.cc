@@ -41,6 +41,9 @@ constexpr size_t kSentPieceCountMax = 16;
 constexpr size_t kBatchSize = 128 * kKiB;
 constexpr size_t kEncryptedSizeMax = 2 * kMiB;
 
+// How long input may wait for a reply to carry its acknowledgment. The kernel would wait for 40 ms.
+constexpr Duration kAcknowledgmentDelay = 10ms;
+
 // The kernel's times are coarse by this much at most.
 constexpr Duration kJiffy = 10ms;
 
@@ -85,6 +88,10 @@ std::optional<tcp_info> InfoOf(const FileDescriptor& socket) {
   socklen_t size = sizeof info;
   if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
   return info;
+}
+
+Duration RoundTripOf(const tcp_info& info) {
+  return std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us;
 }
 
 size_t UnreadSize(const FileDescriptor& socket) {
@@ -242,6 +249,9 @@ Stream::Inflow SocketStream::Acknowledge() {
   const size_t unread = UnreadSize(socket());
   const Instant now = Now();
   const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
+  round_trip_ = RoundTripOf(info);
+  window_end_ = info.tcpi_bytes_acked + info.tcpi_snd_wnd;
+  NoteAcknowledgment(now);
   return {.unread = unread + (tls_ ? tls_->unfinished_size() : 0),
           .round_trip = info.tcpi_rtt * 1us,
           .last_arrival = now - info.tcpi_last_data_recv * 1ms - kJiffy,
@@ -254,7 +264,12 @@ InputDates::Flow SocketStream::AskForFlow() const {
   const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
   return {.unread = UnreadSize(socket()),
           .packet_size_max = info.tcpi_snd_mss,
-          .round_trip = std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us};
+          .round_trip = RoundTripOf(info)};
+}
+
+void SocketStream::NoteAcknowledgment(Instant now) {
+  acknowledgment_timer_.Cancel();
+  dates_.OnAcknowledged(now, round_trip_);
 }
 
 void SocketStream::NoteWholeInput() {
@@ -351,8 +366,7 @@ ssize_t SocketStream::Receive(std::span<char> room) {
     if (watched_since_ != Instant::max()) watched_since_ = now.steady;
     dates_.OnRead(count, /*emptied=*/std::cmp_less(count, room.size()), began, now.steady,
                   [this] { return AskForFlow(); });
-    const int on = 1;
-    setsockopt(socket().get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+    acknowledgment_timer_.Within(kAcknowledgmentDelay);
   }
   loop().totals().Add(LoopTotals::kReceives);
   loop().totals().Add(LoopTotals::kReceiving, Now() - began);
@@ -496,10 +510,15 @@ bool SocketStream::EncryptBatch(size_t size_max, Buffer& records) {
 }
 
 void SocketStream::CountSent(size_t count, bool fell_short, Instant began) {
+  const Instant ended = Now();
   loop().totals().Add(LoopTotals::kSends);
-  loop().totals().Add(LoopTotals::kSending, Now() - began);
+  loop().totals().Add(LoopTotals::kSending, ended - began);
   traffic_.sent.Add(count);
-  if (in_crowd()) loop().CountCrowdBytes(count);
+  if (in_crowd()) {
+    loop().CountCrowdBytes(count);
+    sent_size_ += count;
+    if (sent_size_ <= window_end_) NoteAcknowledgment(ended);
+  }
   loop().CountSocketCall(fell_short);
   CountKept();
 }
@@ -514,6 +533,7 @@ void SocketStream::OnWritable() {
 
 void SocketStream::Close(const absl::Status& reason) {
   Exchange(FileDescriptor());
+  acknowledgment_timer_.Cancel();
   receiver_->OnClose(reason);
 }
 

@@ -89,6 +89,7 @@ class SocketStream final : public Stream, Watcher {
   ssize_t Receive(std::span<char> room);
   static ArrivalClock::Reading ReadClocks();
   InputDates::Flow AskForFlow() const;
+  void NoteAcknowledgment(Instant now);
   // Before it is read or paused.
   void NoteIfEmpty();
   void OnInputEnded();
@@ -128,10 +129,14 @@ class SocketStream final : public Stream, Watcher {
   size_t encrypted_size_ = 0;
   Buffer remainder_;  // Input that the receiver has not used.
   ArrivalClock arrivals_{ReadClocks()};
-  // These three are kept only in a crowd. The last is since when epoll would have reported input.
+  // From here to the timer, for a stream in a crowd.
   Instant opened_after_ = Instant::min();
   InputDates dates_{std::max(opened_after_, Instant())};
-  Instant watched_since_ = Instant::max();
+  Instant watched_since_ = Instant::max();  // Since when epoll would have reported input.
+  Duration round_trip_{};
+  uint64_t sent_size_ = 0;
+  uint64_t window_end_ = 0;  // Output up to that offset has room at the peer, so it leaves at once.
+  Timer acknowledgment_timer_{loop(), [this] { Acknowledge(); }};
   Instant held_since_;
   bool yielded_ = false;      // The remainder is offered again before more is read.
   bool unread_ = false;       // The last read filled its room.
