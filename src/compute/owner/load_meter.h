@@ -19,6 +19,7 @@ class LoadMeter {
 
   void CountWrite(std::string_view key) { Count(writes_, key); }
   void CountRead(std::string_view key) { Count(reads_, key); }
+  void CountScan(std::string_view start, std::string_view end) { Count(reads_, start, end); }
 
   uint64_t writes() const { return writes_; }
   uint64_t reads() const { return reads_; }
@@ -50,11 +51,11 @@ class LoadMeter {
   static constexpr size_t kSampleCount = 128;
   static constexpr uint32_t kHotCountMin = 6;
 
-  void Count(uint64_t& total, std::string_view key) {
+  void Count(uint64_t& total, std::string_view key, std::optional<std::string_view> scan_end = {}) {
     ++total;
     if (gap_-- > 0) return;
     gap_ = loop_.Random() % watch_.gap_max();
-    watch_.Note(key, gap_ + 1);
+    watch_.Note(key, scan_end, gap_ + 1);
     if (samples_.size() < kSampleCount) samples_.emplace_back();
     samples_[sampled_++ % kSampleCount] = key;
     // Not when it is asked for, since one turn asks all the lane's ranges.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/base/keys.h"
 #include "protocol/wire/load_calls.h"
 
 namespace weir::owner {
@@ -39,9 +38,14 @@ LoadWatch::LoadWatch(io::Loop& loop, rpc::Server& server) : loop_(loop), server_
       rpc::Audience::kTrusted);
 }
 
-void LoadWatch::Note(std::string_view key, uint64_t operations) {
-  if (!samplers_.empty() && groups_.size() < kSampleCountMax && group_bytes_ < kSampleBytesMax) {
-    group_bytes_ += groups_.emplace_back(GroupOf(key)).size();
+void LoadWatch::Note(std::string_view key, std::optional<std::string_view> scan_end,
+                     uint64_t operations) {
+  if (!samplers_.empty() && groups_.size() < kSampleCountMax && sample_bytes_ < kSampleBytesMax) {
+    sample_bytes_ += groups_.emplace_back(GroupOf(key)).size();
+    if (scan_end) {
+      scans_.push_back({std::string(key), std::string(*scan_end)});
+      sample_bytes_ += key.size() + scan_end->size();
+    }
   }
   window_operations_ += operations;
   if (loop_.now() < window_start_ + kWindow) return;
@@ -65,7 +69,7 @@ void LoadWatch::Dismiss() {
 void LoadWatch::BeginSample() {
   sample_start_ = loop_.now();
   busy_share_at_start_ = loop_.busy_share();
-  group_bytes_ = 0;
+  sample_bytes_ = 0;
   sample_timer_.After(kSampleStep);
 }
 
@@ -77,8 +81,9 @@ void LoadWatch::EndSampleIfFull() {
   // The loop's share has come only this part of the way to that of the sample's time.
   const double part = 1 - std::exp(-Seconds(length) / kBusyMemory);
   const double busy = std::lerp(busy_share_at_start_, loop_.busy_share(), 1 / part);
-  const wire::SampleLoad::Reply reply{wire::SampleLoad::SlicesOf(std::exchange(groups_, {})),
-                                      static_cast<uint32_t>(100 * std::clamp(busy, 0.0, 1.0))};
+  const wire::SampleLoad::Reply reply{
+      wire::SampleLoad::SlicesOf(std::exchange(groups_, {}), std::exchange(scans_, {})),
+      static_cast<uint32_t>(100 * std::clamp(busy, 0.0, 1.0))};
   for (const rpc::ReplyTo to : std::exchange(samplers_, {})) server_.Reply(to, reply);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/keys.h"
 #include "common/io/loop/loop.h"
 #include "common/rpc/server.h"
 
@@ -16,8 +17,8 @@ class LoadWatch {
 
   // A meter passes over fewer operations than this between two samples.
   uint64_t gap_max() const { return samplers_.empty() ? 32 : 8; }
-  // One sample, which stands for so many operations.
-  void Note(std::string_view key, uint64_t operations);
+  // One sample, which stands for so many operations. A scan has read from the key to `scan_end`.
+  void Note(std::string_view key, std::optional<std::string_view> scan_end, uint64_t operations);
   // Answers the calls that wait.
   void Stop();
 
@@ -37,7 +38,8 @@ class LoadWatch {
 
   std::vector<rpc::ReplyTo> samplers_;
   std::vector<std::string> groups_;
-  size_t group_bytes_ = 0;
+  std::vector<Bounds> scans_;
+  size_t sample_bytes_ = 0;
   Instant sample_start_;
   double busy_share_at_start_ = 0;
   io::Timer sample_timer_{loop_, [this] { EndSampleIfFull(); }};

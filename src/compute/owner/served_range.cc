@@ -216,7 +216,11 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
           }
         }
         // Scans that merely cross an emptied range must not keep it from being joined.
-        if (!result.reply.rows.empty()) load_.CountRead(part.start);
+        if (!result.reply.rows.empty()) {
+          const std::optional<Bounds>& rest = result.reply.rest;
+          load_.CountScan(rest && request.reverse ? rest->end : part.start,
+                          rest && !request.reverse ? rest->start : part.end);
+        }
         reply.rows = result.reply.rows;
         reply.rest = RestOf(request.interval, part, request.reverse, result.reply.rest);
         if (latest && reply.rest) log_.KeepReadable(reply.at.position);

@@ -2,6 +2,8 @@
 
 // The calls by which the planner learns of a surge, and of where a lane's load divides.
 
+#include <span>
+
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::wire {
@@ -34,8 +36,10 @@ struct SampleLoad {
     WEIR_FIELDS(slices, busy_percent)
   };
 
-  // Of groups in the order of their use.
-  static std::vector<Slice> SlicesOf(const std::vector<std::string>& groups);
+  // Of groups in the order of their use, and of what the scans among those operations have read.
+  // Keys that many scans read together count as one group, so that no range is cut among them.
+  static std::vector<Slice> SlicesOf(const std::vector<std::string>& groups,
+                                     std::span<const Bounds> scans = {});
 
   WEIR_FIELDS()
 };
