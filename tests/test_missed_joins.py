@@ -46,6 +46,15 @@ def recover(cluster, *flags):
     return report
 
 
+def assert_asks_for_the_flag(cluster):
+    def refused():
+        done = cluster.run("recover", "--accept-loss", check=False)
+        assert "Reopen" not in done.stdout + done.stderr
+        return "--no-unlisted-nodes" in done.stderr
+
+    wait_until(refused, timeout=120)
+
+
 def test_the_last_copy_of_a_joined_range_is_kept_for_the_recovery(new_cluster):
     cluster = new_cluster
     split_in_two(cluster)
@@ -55,7 +64,23 @@ def test_the_last_copy_of_a_joined_range_is_kept_for_the_recovery(new_cluster):
     lose(cluster, "memory-2", "memory-3", "memory-4")
     cluster.run("local", "add", "memory")
     cluster.start("memory-0")
-    assert "it is empty" not in recover(cluster)
+    assert_asks_for_the_flag(cluster)
+    assert "it is empty" not in recover(cluster, "--no-unlisted-nodes")
+    assert everything(cluster.patient()) == ROWS
+
+
+def test_a_copy_from_before_a_join_needs_the_flag_if_it_begins_below_the_range(new_cluster):
+    cluster = new_cluster
+    split_in_two(cluster)
+    join_without_the_first_node(cluster)
+    cluster.run("split", "t")
+    cluster.wait_healthy()
+    cluster.run("local", "add", "memory")
+    lose(cluster, "memory-1", "memory-2", "memory-3")
+    cluster.start("memory-0")
+    assert_asks_for_the_flag(cluster)
+    report = recover(cluster, "--no-unlisted-nodes")
+    assert 'from "t" to the end. Its keys go back to a copy from the time of a join' in report
     assert everything(cluster.patient()) == ROWS
 
 

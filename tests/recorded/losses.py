@@ -42,7 +42,11 @@ class Losses(Faults):
         listed: list[tuple[bytes, bytes]] = []
 
         def recovered() -> bool:
-            report = self._cluster.run("recover", "--accept-loss", check=False).stdout
+            done = self._cluster.run("recover", "--accept-loss", check=False)
+            report = done.stdout
+            if "from before a split or a join" in done.stderr:
+                report += self._cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
+                                            check=False).stdout
             print(report)
             listed.extend((start.encode(), end.encode() or b"\xff")
                           for start, end in REOPENED.findall(report))

@@ -39,6 +39,12 @@ struct MissedJoinTest : testing::Test {
   std::vector<Reopening> Plan() const {
     return PlanReopenings(state, survey, ClusterView::Draw(state, survey), "");
   }
+  bool NeedsTheFlag() const {
+    return CheckAllCanBeReopened(state, survey, ClusterView::Draw(state, survey), "",
+                                 /*may_start_empty=*/false)
+               .message()
+               .find("--no-unlisted-nodes") != std::string::npos;
+  }
   // Such as "-m from m0/1, m- empty".
   std::string Sources() const {
     std::vector<std::string> parts;
@@ -96,6 +102,35 @@ TEST_F(MissedJoinTest, ASealedCopyGivesAllItsKeysThoughTheyWereSplitSince) {
   Hold("m0", lower);
   Hold("m0", upper).sealed = upper.epoch;
   EXPECT_EQ(Sources(), "-m from m0/1, m-t from m0/2, t- from m0/2");
+}
+
+TEST_F(MissedJoinTest, ALeftOverCopyThatBeginsBelowTheRangeNeedsTheFlag) {
+  state.routes[1].range = {1, {"", "t"}, {"m3", "m4", "m5"}, /*joined=*/7};
+  for (const std::string& node : state.routes[1].range.replicas) Hold(node, state.routes[1]);
+  state.routes[3] = {{3, {"t", ""}, nodes, /*joined=*/7}, 8};
+  survey.inventories["m0"].reply->forgotten = {3};
+  Hold("m0", upper);
+  EXPECT_EQ(Sources(), "t- from m0/2");
+  EXPECT_EQ(Plan().at(0).source, Reopening::Source::kAcrossJoin);
+  EXPECT_TRUE(NeedsTheFlag());
+}
+
+TEST_F(MissedJoinTest, OwnCopiesNeedTheFlagIfARouteOrARemovalMarkShowsTheirJoin) {
+  Hold("m0", lower);
+  Hold("m0", upper);
+  EXPECT_TRUE(NeedsTheFlag());
+  state.routes[1] = lower;
+  EXPECT_FALSE(NeedsTheFlag());
+  survey.inventories["m3"].reply->departures.push_back({2, upper.epoch, /*commit=*/100});
+  EXPECT_TRUE(NeedsTheFlag());
+}
+
+TEST_F(MissedJoinTest, SealedCopiesNeedTheFlagIfTheirJoinIsKnown) {
+  Hold("m0", lower);
+  HoldSealedUpper();
+  EXPECT_TRUE(NeedsTheFlag());
+  state.routes[1] = lower;
+  EXPECT_FALSE(NeedsTheFlag());
 }
 
 TEST_F(MissedJoinTest, ASealedRangeThatWillBeJoinedAgainIsNamed) {

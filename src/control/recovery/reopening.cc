@@ -62,13 +62,37 @@ std::string DisputedKeys(const quorum::Part& part) {
   return fmt::format("{}", fmt::join(descriptions, " and "));
 }
 
-absl::Status CheckSource(const Look& look, const RangeView& view, const quorum::Part& part) {
+// Whether anything shows that those keys have passed to another range, by a join or a recovery, of
+// which the copy knows nothing.
+bool PredatesJoin(const Look& look, const wire::ReplicaSummary& copy, const Bounds& keys) {
+  const RangeId id = copy.route.range.id;
+  const auto is_later = [&](const Descriptor& range) {
+    return range.joined > copy.logged().joined && range.id != id &&
+           !range.bounds.Intersect(keys).empty();
+  };
+  for (const auto& [mapped, route] : look.state.routes) {
+    if (is_later(route.range)) return true;
+  }
+  if (const RangeView* view = look.cluster_view.Find(keys.start)) {
+    const bool is_repeat = view->BestCopy() != nullptr && quorum::IsBeingFounded(*view->BestCopy());
+    if (!view->later_members.empty() || (!is_repeat && is_later(view->route.range))) return true;
+  }
+  const auto was_joined = [&](const wire::Departure& departure) {
+    return departure.range == id && departure.replicas.empty() &&
+           !RecoveredBetween(departure.epoch, copy.logged_epoch);
+  };
+  return std::ranges::any_of(look.survey.inventories, [&](const auto& entry) {
+    return entry.second.reply && std::ranges::any_of(entry.second.reply->departures, was_joined);
+  });
+}
+
+absl::Status CheckSource(const Look& look, const quorum::Part& part) {
   if (part.latest == nullptr) {
     if (look.may_start_empty) return absl::OkStatus();
     return absl::FailedPreconditionError("no copy of it answers; " +
                                          UnlistedNodesRemedy(look.local_dir));
   }
-  if (!view.later_members.empty() && !look.may_start_empty)
+  if (!look.may_start_empty && PredatesJoin(look, *part.latest->summary, part.keys))
     return UnconfirmedGap(part.keys, look.survey, look.local_dir);
   if (!part.latest->trouble.empty()) {
     return absl::FailedPreconditionError(
@@ -165,7 +189,7 @@ absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64
 
 absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Closure& closure,
                                     const quorum::Part& part) {
-  WEIR_TRY(CheckSource(look, view, part));
+  WEIR_TRY(CheckSource(look, part));
   const Epoch epoch = look.epoch;
   // `joined` ends the old ranges even if this take logs nothing.
   wire::Take take{{Hash(part.keys.start, epoch) | 1, part.keys, {}, /*joined=*/epoch},
@@ -211,10 +235,11 @@ Names CrampedReplicas(const Survey& survey, const wire::Take& take, uint64_t byt
   return nodes;
 }
 
-Reopening::Source SourceOf(const RangeView& view, const quorum::Part& part) {
+Reopening::Source SourceOf(const Look& look, const RangeView& view, const quorum::Part& part) {
   using enum Reopening::Source;
   if (part.latest == nullptr) return kNone;
-  if (part.latest->range() == view.id()) return view.later_members.empty() ? kOwnCopy : kAcrossJoin;
+  if (PredatesJoin(look, *part.latest->summary, part.keys)) return kAcrossJoin;
+  if (part.latest->range() == view.id()) return kOwnCopy;
   const Bounds& applied = part.latest->summary->route.range.bounds;
   const std::string& start = view.bounds().start;
   // An earlier recovery has begun to replace that copy's range.
@@ -263,13 +288,18 @@ void PlanParts(Look& look, const RangeView& view, const Bounds& keys, const Clos
   for (const quorum::Part& part : quorum::DivideByLatestCopy(copies, keys)) {
     absl::StatusOr<wire::Take> take = PlanTake(look, view, closure, part);
     Reopening& added = reopenings.emplace_back(
-        Reopening{part.keys, given_up, std::move(take), SourceOf(view, part),
+        Reopening{part.keys, given_up, std::move(take), SourceOf(look, view, part),
                   part.latest != nullptr ? part.latest->summary->damage : "", BytesOf(part)});
     added.disputed = DisputedKeys(part);
     if (part.latest != nullptr) added.whole_until = part.latest->summary->whole_until.value;
     if (added.take.ok()) added.cramped = CrampedReplicas(look.survey, *added.take, added.bytes);
   }
-  reopenings.back().sealed_above = SealedAbove(look, keys.end);
+  Reopening& last = reopenings.back();
+  last.sealed_above = SealedAbove(look, keys.end);
+  if (last.sealed_above && last.take.ok() && !look.may_start_empty &&
+      PredatesJoin(look, *look.cluster_view.Find(keys.end)->BestCopy(), *last.sealed_above)) {
+    last.take = UnconfirmedGap(*last.sealed_above, look.survey, look.local_dir);
+  }
 }
 
 // Whether a new plan would draw on another copy. A source that is silent is waited for.
