@@ -20,7 +20,7 @@ A demotion is the exception, and needs no judge: nothing else can follow a writa
 Every node reads the level and the hint with each renewal of its lease, and puts them back if etcd has lower ones. A memory node also keeps the hint in a file, for an etcd that is lost while no node runs. That costs a compute node two more reads of etcd a second, and a memory node one more every four seconds.
 We did not found a range read-only whenever etcd lacks a hint. A cluster that never was a secondary has none either, and its recovery would end with a promotion that nobody expects.
 
-So a range without any copy is still founded writable if all ranges are lost before the planner has written the hint: within its first look after the demotion, or while etcd is away.
+At first only the planner wrote the hint, so a range [was still founded writable](bugs/a-new-secondary-is-recovered-as-writable.md) if all were lost before its next look.
 
 ## Expiry
 

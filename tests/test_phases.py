@@ -3,12 +3,13 @@
 import contextlib
 import shutil
 import time
+from base64 import b64encode
 from pathlib import Path
 
 import pytest
 import redis
 
-from admin import differences, everything, write
+from admin import differences, everything, post_to_etcd, write
 from continuous import Backup, time_after
 from open_bugs import open_bug, promise
 from test_backup import refusal, total
@@ -116,6 +117,8 @@ def test_a_demotion_reaches_the_other_ranges_while_the_first_is_out_of_service(n
     assert_read_only(cluster.patient(), "z")
     for name in lower[:2]:
         cluster.start(name)
+    # It has missed the demotion.
+    assert_read_only(cluster.patient(), "a")
     cluster.run("demote")
     assert_read_only(cluster.patient(), "a")
     cluster.run("promote")
@@ -139,6 +142,39 @@ def test_it_stays_read_only_through_the_loss_of_all_copies_and_then_of_etcd(clus
     cluster.down()
     shutil.rmtree(cluster.node("etcd-0")["data_dir"])
     for node in cluster.nodes("etcd") + memory + cluster.nodes("compute"):
+        cluster.start(node["name"])
+    wait_until(lambda: "accept-loss" in str(cluster.status()["problems"]))
+    cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")
+    assert_read_only(cluster.patient())
+
+
+@pytest.mark.injects_faults
+@pytest.mark.parametrize("way", ["demoted", "follows"])
+def test_it_stays_read_only_if_all_copies_are_lost_before_a_planner_has_looked(
+        primary, new_cluster, tmp_path, way):
+    cluster = new_cluster
+    cluster.up()
+    planner = cluster.status()["planner"]
+    other, = {"compute-0", "compute-1"} - {planner}
+    cluster.run("move", "a", other)
+    # A lease that outlasts the test keeps the other node from being elected.
+    lease = post_to_etcd(cluster, "lease/grant", {"TTL": 3600})["ID"]
+    post_to_etcd(cluster, "kv/put", {"key": b64encode(b"/weir/planner").decode(), "lease": lease,
+                                     "ignore_value": True})
+    cluster.kill(planner)
+    if way == "demoted":
+        cluster.run("demote")
+    else:
+        with Backup(primary, tmp_path / "backup").running() as backup, \
+                following_of(backup, cluster):
+            wait_until(lambda: shown_point(cluster))
+    cluster.kill(other)
+    memory = cluster.nodes("memory")
+    for node in memory:
+        cluster.kill(node["name"])
+        shutil.rmtree(node["data_dir"])
+    post_to_etcd(cluster, "lease/revoke", {"ID": lease})
+    for node in memory + cluster.nodes("compute"):
         cluster.start(node["name"])
     wait_until(lambda: "accept-loss" in str(cluster.status()["problems"]))
     cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")

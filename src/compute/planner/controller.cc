@@ -83,6 +83,7 @@ Controller::~Controller() { thread_.Stop(); }
 // On the mirror's thread.
 void Controller::Learn(const ClusterState& news) {
   if (news.record) directory_.RaiseLevel(news.record->level);
+  directory_.LearnRole(news.phase.term, news.phase.read_only());
   // First, as they bar the copies that a recovery gave up, which the addresses lead to.
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
   directory_.Learn(news.recovery_orders);
@@ -358,21 +359,24 @@ void Controller::EndSettledRecoveryOrders(const ClusterState& state, const Surve
 // `weir status` waits for this.
 void Controller::RecordFeedRepair(const ClusterState& state) {
   const std::optional<std::string> disks = feed_keeper_->RepairedDisks();
-  if (state.record && disks && *disks != state.feed_disks) Record({kFeedKey, FeedValue(*disks)});
+  if (!state.record || !disks || *disks == state.feed_disks) return;
+  Record([this, entry = Etcd::Entry{kFeedKey, FeedValue(*disks)}] {
+    etcd_.Commit({}, {&entry, 1}).IgnoreError();
+  });
 }
 
-// For a recovery that finds no range served.
+// For a recovery that finds no range served, and for the ranges that have missed a demotion.
 void Controller::RecordPhase(const ClusterState& state, const Survey& survey) {
   const log::Phase phase = LatestPhase(state, survey);
   const bool is_news = phase.term != state.phase.term || phase.mended != state.phase.mended;
-  if (state.record && is_news) Record({kPhaseKey, ToValue(phase)});
+  if (state.record && is_news) Record([this, phase] { RaisePhase(etcd_, phase).IgnoreError(); });
 }
 
 // If it is dropped or fails, the next look repeats it.
-void Controller::Record(Etcd::Entry entry) {
+void Controller::Record(std::function<void()> write) {
   if (std::exchange(writing_, true)) return;
-  writer_.Submit([this, entry = std::move(entry)] {
-    etcd_.Commit({}, {&entry, 1}).IgnoreError();
+  writer_.Submit([this, write = std::move(write)] {
+    write();
     thread_.loop().Post([this] {
       writing_ = false;
       WriteToEtcd({});

@@ -45,7 +45,7 @@ class Controller {
   void EndSettledRecoveryOrders(const ClusterState& state, const Survey& survey);
   void RecordFeedRepair(const ClusterState& state);
   void RecordPhase(const ClusterState& state, const Survey& survey);
-  void Record(Etcd::Entry entry);
+  void Record(std::function<void()> write);
   void Publish(const Route& route);
   void WriteToEtcd(Plan plan);
 

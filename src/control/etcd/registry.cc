@@ -79,6 +79,20 @@ absl::StatusOr<uint64_t> CountSetbacks(Etcd& etcd, uint64_t known, uint64_t foun
   return record->setbacks;
 }
 
+absl::StatusOr<log::Phase> RaisePhase(Etcd& etcd, const log::Phase& phase) {
+  while (true) {
+    const auto before = etcd.Get(kPhaseKey);
+    WEIR_TRY(before.status());
+    ClusterState state;
+    ApplyAll({*before}, state);
+    if (state.phase.rank() >= phase.rank()) return state.phase;
+    const Etcd::Entry after{kPhaseKey, ToValue(phase)};
+    const auto stored = etcd.Commit({&*before, 1}, {&after, 1});
+    WEIR_TRY(stored.status());
+    if (*stored) return phase;
+  }
+}
+
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete) {
   std::vector<Etcd::Entry> changes;

@@ -30,6 +30,9 @@ absl::StatusOr<ClusterRecord> ChangeRecord(
 // which it had earlier, shows one more.
 absl::StatusOr<uint64_t> CountSetbacks(Etcd& etcd, uint64_t known, uint64_t found);
 
+// Stores the phase as etcd's hint, unless that is as late. Returns the hint as it is then.
+absl::StatusOr<log::Phase> RaisePhase(Etcd& etcd, const log::Phase& phase);
+
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete = {});
 

@@ -212,18 +212,12 @@ absl::Status Membership::KeepLevelAndPhase() {
   if (!absl::IsCancelled(raised)) WEIR_TRY(raised);
   if (level() < log::kSecondaryLevel) return absl::OkStatus();
 
-  const absl::StatusOr<Etcd::Entry> hint = etcd_.Get(kPhaseKey);
+  const absl::StatusOr<log::Phase> hint = RaisePhase(etcd_, phase_);
   WEIR_TRY(hint.status());
-  ClusterState state;
-  ApplyAll({*hint}, state);
-  if (state.phase.rank() >= phase_.rank()) {
-    phase_ = state.phase;
-    if (phase_ != options_.stored_phase && options_.store_phase(phase_))
-      options_.stored_phase = phase_;
-    return absl::OkStatus();
-  }
-  const Etcd::Entry known{kPhaseKey, ToValue(phase_)};
-  return etcd_.Commit({&*hint, 1}, {&known, 1}).status();
+  phase_ = *hint;
+  if (phase_ != options_.stored_phase && options_.store_phase(phase_))
+    options_.stored_phase = phase_;
+  return absl::OkStatus();
 }
 
 // A new node at a member's address is most likely that member under a wrong name. Nodes with data

@@ -54,6 +54,17 @@ class Directory {
   // Every write asks for it, on every lane.
   uint32_t level() const { return level_; }
 
+  // etcd's hint of the cluster's phase. An earlier term than the last is ignored.
+  void LearnRole(uint64_t term, bool read_only) {
+    const std::lock_guard lock(mutex_);
+    if (term <= role_term_) return;
+    role_term_ = term;
+    read_only_term_ = read_only ? term : 0;
+  }
+
+  // A range that is in an earlier term has missed a demotion. Every write asks for it.
+  uint64_t read_only_term() const { return read_only_term_; }
+
   void SetRoster(std::vector<RunningNode> nodes) {
     const std::lock_guard lock(mutex_);
     roster_ = std::move(nodes);
@@ -192,7 +203,9 @@ class Directory {
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
   std::set<std::string> draining_;
+  uint64_t role_term_ = 0;
   std::atomic<uint32_t> level_ = kFirstLevel;
+  std::atomic<uint64_t> read_only_term_ = 0;
   // Not ordered by address, or the simulator could not replay a seed.
   std::vector<std::pair<const void*, std::function<void()>>> listeners_;
 };

@@ -192,6 +192,7 @@ Summary Demote(const control::Access& access, const Options& options, WorkerPool
   }
   Phases phases(*target, worker_pool);
   WEIR_TRY(phases.Demote(id->cluster, id->folder));
+  WEIR_TRY(phases.RecordRole());
   if (!options.path.empty()) {
     return fmt::format(
         "The cluster is read-only. `weir restore {} --follow` will replace its keys.",

@@ -6,6 +6,7 @@
 
 #include "commands/backup/continuous/folder.h"
 #include "common/base/check.h"
+#include "control/etcd/registry.h"
 
 namespace weir::backup {
 namespace {
@@ -48,6 +49,19 @@ absl::Status Phases::Demote(const std::string& primary, uint64_t folder) {
   return absl::OkStatus();
 }
 
+absl::Status Phases::RecordRole() {
+  for (Retries retries(target_, worker_pool_); recorded_term_ < phase().term;) {
+    const absl::StatusOr<log::Phase> hint = control::RaisePhase(etcd_, phase());
+    if (hint.ok()) {
+      recorded_term_ = hint->term;
+    } else {
+      WEIR_TRY(retries.OnFailure("note in etcd that the cluster is read-only", Status::Code::kBusy,
+                                 std::string(hint.status().message())));
+    }
+  }
+  return absl::OkStatus();
+}
+
 // The first answer is enough to begin, so no range waits for one that is out of service.
 absl::Status Phases::DemoteEach() {
   log::Phase carried;
@@ -68,8 +82,11 @@ absl::Status Phases::DemoteEach() {
     CoverEachRange(sweep, carried);
   });
   if (!absl::IsUnavailable(status) || reached == std::vector{Bounds{}}) return status;
-  return absl::UnavailableError(fmt::format("{} may still take writes, and no others: {}",
-                                            DescribeGaps(reached), std::string(status.message())));
+  // Only a phase that some range is in, or a promotion would find nothing to undo.
+  const bool is_noted = !reached.empty() && control::RaisePhase(etcd_, carried).ok();
+  return absl::UnavailableError(fmt::format(
+      "{} may still take writes{}, and no others: {}", DescribeGaps(reached),
+      is_noted ? " on a compute node that misses etcd" : "", std::string(status.message())));
 }
 
 absl::StatusOr<log::Phase> Phases::Peek() {
@@ -111,7 +128,7 @@ absl::Status Phases::Enter(const wire::EnterPhase& request) {
       WEIR_TRY(AskFirst({.phase = *latest}));
     }
   }
-  return absl::OkStatus();
+  return phase().follows() ? RecordRole() : absl::OkStatus();
 }
 
 absl::Status Phases::AskFirst(const wire::EnterPhase& request) {

@@ -11,7 +11,7 @@ namespace weir::backup {
 class Phases {
  public:
   Phases(const Target& target, WorkerPool& worker_pool)
-      : target_(target), session_(target, worker_pool) {
+      : target_(target), worker_pool_(worker_pool), session_(target, worker_pool) {
     session_.LearnRoutes();
   }
 
@@ -28,6 +28,9 @@ class Phases {
   // If it fails for a range that is out of service, all others are read-only. It needs no
   // Refresh().
   absl::Status Demote(const std::string& primary, uint64_t folder = 0);
+  // Returns once etcd has the present role, without which a recovery could reopen keys as writable.
+  // A cluster that follows has it there before any call of this class returns.
+  absl::Status RecordRole();
   absl::Status NoteLoaded(const Bounds& keys) { return Enter({.phase = phase(), .loaded = keys}); }
 
   // The latest phase among the ranges that answer. It changes nothing, not even phase().
@@ -51,7 +54,10 @@ class Phases {
   absl::StatusOr<log::Phase> Spread();
 
   const Target& target_;
+  WorkerPool& worker_pool_;
   Session session_;
+  control::Etcd etcd_{target_.access.etcd_endpoints};
+  uint64_t recorded_term_ = 0;
   log::Secondary first_;
   std::optional<log::Phase::Rank> spread_;  // All ranges have entered it.
   Epoch spoiled_ = 0;

@@ -264,7 +264,9 @@ bool Writes::RefuseIfOutOfPlace(const Attempt& write, bool as_refusal) {
     const bool settles = write.in_doubt && HasRoomToRemember(log_.state(), write, {});
     settles ? LogRefusal(write) : Refuse(write.to, Refusal::kRetries);
   } else {
-    return log_.state().secondary.read_only() && !as_refusal && RefuseIfReadOnly(write);
+    const log::Phase& phase = log_.state().secondary.phase;
+    const bool is_read_only = phase.read_only() || phase.term < lane_.directory.read_only_term();
+    return is_read_only && !as_refusal && RefuseIfReadOnly(write);
   }
   return true;
 }
