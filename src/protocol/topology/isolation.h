@@ -41,7 +41,7 @@ class Isolation {
   // One for each memory node that counts.
   void HearMemoryNodes(std::vector<Instant> times) {
     std::ranges::sort(times, std::greater());
-    nodes_until_ = times.empty() ? Instant::min() : times.back() + kPatience;
+    nodes_until_ = times.empty() ? Instant::min() : times[times.size() / 2] + kPatience;
   }
 
   // It is also isolated while it has cause to distrust etcd: see control::Hearing.
