@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "in_order.h"
 #include "loop.h"
 
 namespace weir::wire_model {
@@ -52,12 +53,15 @@ class Client {
       unanswered += share.calls.size();
       for (const auto& [number, call] : share.calls) Record(call, 0);
     }
+    nlohmann::json in_order = nlohmann::json::object();
+    for (const int count : settings_.connections)
+      in_order[std::to_string(count)] = in_order_.WaitsOfWrites(count, settings_.tick_ms);
     std::cout
         << nlohmann::json{{"writes", waits_[0]},         {"updates", waits_[1]},
                           {"lookups", waits_[2]},        {"late_anyway", late_anyway_},
                           {"stalled_ms", stalled_ms_},   {"resent", resent_},
                           {"late_resent", late_resent_}, {"late_committing", late_committing_},
-                          {"unanswered", unanswered}}
+                          {"unanswered", unanswered},    {"in_order", in_order}}
         << '\n';
   }
 
@@ -161,6 +165,15 @@ class Client {
     if (call.due_ms < settings_.start_ms() + kWarmUpMs) return;
     const double wait = NowMs() - call.due_ms + settings_.tick_ms + (refused ? kLateMs : 0);
     ++waits_[static_cast<int>(call.request.kind)][static_cast<int>(wait)];
+    if (call.request.kind != Kind::kUpdate) {
+      // Each write brings half a delete, which is a command of its own.
+      const bool is_write = call.request.kind == Kind::kWrite;
+      const int count = call.request.count;
+      in_order_.Add({.due_ms = call.due_ms,
+                     .answered_ms = call.due_ms + wait - settings_.tick_ms,
+                     .count = is_write ? count + count / 2 : count,
+                     .is_write = is_write});
+    }
     if (call.request.kind != Kind::kWrite || wait - (stalled_ms_ - call.stalled_ms) < kLateMs)
       return;
     ++late_anyway_;
@@ -183,6 +196,7 @@ class Client {
   int late_resent_ = 0;      // Those of them that were sent twice.
   int late_committing_ = 0;  // Those of the rest that waited mostly for replicas.
   int resent_ = 0;
+  InOrder in_order_;
 };
 
 }  // namespace

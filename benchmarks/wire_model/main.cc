@@ -32,6 +32,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", settings.seconds);
   app.add_option("--rate", settings.rate)->check(CLI::PositiveNumber);
   app.add_option("--tick-ms", settings.tick_ms)->check(CLI::PositiveNumber);
+  app.add_option("--connections", settings.connections)->delimiter(',')->check(CLI::PositiveNumber);
   app.add_option("--owner-turn-ms", settings.owner_turn_ms);
   app.add_option("--replica-turn-ms", settings.replica_turn_ms);
   app.add_option("--background", settings.background);

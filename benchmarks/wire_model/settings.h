@@ -43,6 +43,8 @@ struct Settings {
   double seconds = 10;
   double rate = 10000;  // Writes a second from each client, and as many lookups.
   double tick_ms = 3;
+  // For each of these counts of Redis connections, a client also gives its waits in order.
+  std::vector<int> connections;
   double owner_turn_ms = 2;
   double replica_turn_ms = 0.5;
   double background = 1.3;  // Bytes of flushes and merges for each byte of journal.
