@@ -208,7 +208,8 @@ bool KeyUses::Range::Note(const Keys& keys, Sender sender, Instant now, const Pl
     const Instant confirmed = lane_.lease_periods_.confirmed();
     meets = past_.worked_out_at() >= confirmed || WasUsed(*place, confirmed);
   }
-  keys.hashes.empty() ? past_.NoteInterval(keys.span, now, sender) : past_.NoteKeys(now, sender);
+  keys.hashes.empty() ? past_.NoteInterval(keys.span, now, sender, lane_.memory_)
+                      : past_.NoteKeys(now, sender);
   for (const uint64_t hash : keys.hashes) lane_.memory_.Note(hash, now, sender);
   return meets;
 }
@@ -217,7 +218,8 @@ bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
   const Sender sender = write.sender;
   if (past_.any().LastNotBy(sender) < since) return false;
   // Hashes cannot be searched by a span.
-  if (write.hashes.empty() || past_.LastNotBy(write.span.view(), sender, since) >= since)
+  if (write.hashes.empty() ||
+      past_.LastNotBy(write.span.view(), sender, since, lane_.memory_) >= since)
     return true;
   return std::ranges::any_of(write.hashes, [&](uint64_t hash) {
     return lane_.memory_.LastNotBy(hash, sender, since) >= since;
@@ -226,7 +228,7 @@ bool KeyUses::Range::WasUsed(const Pending& write, Instant since) const {
 
 Instant KeyUses::Range::LastUseNotBy(const Keys& keys, Sender sender) const {
   if (past_.worked_out_at() >= lane_.lease_periods_.confirmed()) return lane_.loop_.ExactNow();
-  Instant last = past_.LastNotBy(keys.span, sender, Instant::min());
+  Instant last = past_.LastNotBy(keys.span, sender, Instant::min(), lane_.memory_);
   for (const uint64_t hash : keys.hashes)
     last = std::max(last, lane_.memory_.LastNotBy(hash, sender, last));
   return last;

@@ -46,7 +46,9 @@ struct RecallUses {
     PastUse rest;       // Of this lane's uses that are in no interval, and in no known volume.
     PastUse inherited;  // Likewise, of those at the owners before it.
     std::optional<UseSource> source;  // It may know more of these.
-    WEIR_FIELDS(volume, keys, intervals, rest, inherited, source)
+    // A bit for each size of the intervals' prefixes, which are among the volumes' keys.
+    uint64_t prefix_sizes = 0;
+    WEIR_FIELDS(volume, keys, intervals, rest, inherited, source, prefix_sizes)
   };
 
   Fixed64 range;

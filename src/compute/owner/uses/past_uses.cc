@@ -1,15 +1,23 @@
 #include "compute/owner/uses/past_uses.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "common/base/check.h"
+#include "common/base/hash.h"
 
 namespace weir::owner {
 namespace {
 
 constexpr size_t kIntervalCountMax = 64;
 constexpr size_t kHullCountMax = 16;
+constexpr size_t kPrefixSizeMax = 63;
+
+// It differs from the hash of a key that is the prefix.
+uint64_t HashOfPrefix(const KeySpan& keys, size_t size) {
+  return Hash(keys.start().substr(0, size), /*seed=*/1);
+}
 
 }  // namespace
 
@@ -28,7 +36,10 @@ void PastUses::NoteOtherOwner(Instant time, Instant now) {
   worked_out_at_ = now;
 }
 
-void PastUses::NoteInterval(const KeySpan& keys, Instant time, Sender sender) {
+void PastUses::NoteInterval(const KeySpan& keys, Instant time, Sender sender, UseMemory& memory) {
+  const size_t prefix_size = std::min(keys.shared_size(), kPrefixSizeMax);
+  prefix_sizes_ |= uint64_t{1} << prefix_size;
+  memory.Note(HashOfPrefix(keys, prefix_size), time, sender);
   any_.Note(time, sender);
   any_interval_.Note(time, sender);
   Interval interval{.span = KeptKeySpan(keys)};
@@ -63,7 +74,21 @@ void PastUses::AddToHulls(const Interval& interval) {
   hulls_.erase(hulls_.begin() + static_cast<ptrdiff_t>(chosen) + 1);
 }
 
-Instant PastUses::LastNotBy(const KeySpan& keys, Sender sender, Instant since) const {
+Instant PastUses::LastOfPrefixes(const KeySpan& keys, Sender sender, Instant since,
+                                 const UseMemory& memory) const {
+  Instant last = Instant::min();
+  for (uint64_t sizes = prefix_sizes_; sizes != 0; sizes &= sizes - 1) {
+    const auto size = static_cast<size_t>(std::countr_zero(sizes));
+    // One key that is shorter has no such prefix, and several keys may have any.
+    if (size > keys.shared_size())
+      return keys == KeySpan::Through(keys.start(), keys.start()) ? last : Instant::max();
+    last = std::max(last, memory.LastNotBy(HashOfPrefix(keys, size), sender, since));
+  }
+  return last;
+}
+
+Instant PastUses::LastNotBy(const KeySpan& keys, Sender sender, Instant since,
+                            const UseMemory& memory) const {
   Instant last = std::max(floor_.LastNotBy(sender), inherited_.LastNotBy(sender));
   if (any_interval_.LastNotBy(sender) < since) return last;
   const auto search = [&](const Interval& interval) {
@@ -76,8 +101,11 @@ Instant PastUses::LastNotBy(const KeySpan& keys, Sender sender, Instant since) c
     if (interval.use.last() < std::max(since, last)) break;
     search(interval);
   }
+  const Instant exact = last;
   std::ranges::for_each(hulls_, search);
-  return last;
+  // Where scans are many, the hulls cover every key.
+  return last == exact ? exact
+                       : std::clamp(LastOfPrefixes(keys, sender, since, memory), exact, last);
 }
 
 bool PastUses::SourceMayTell(Sender sender, Instant since) const {
@@ -90,6 +118,7 @@ void PastUses::Export(Use rest, Instant now, wire::RecallUses::Reply& reply) con
   reply.rest = rest.ToWire(now);
   reply.inherited = inherited_.ToWire(now);
   reply.source = source_;
+  reply.prefix_sizes = prefix_sizes_;
   for (const std::vector<Interval>* list : {&hulls_, &intervals_}) {
     for (const Interval& interval : *list)
       reply.intervals.push_back({interval.span.view().ToBounds(), interval.use.ToWire(now)});
@@ -97,6 +126,7 @@ void PastUses::Export(Use rest, Instant now, wire::RecallUses::Reply& reply) con
 }
 
 void PastUses::ImportIntervals(const wire::RecallUses::Reply& reply, Instant now) {
+  prefix_sizes_ |= reply.prefix_sizes;
   for (const auto& [keys, use] : reply.intervals) {
     if (use.last == 0) continue;
     const Interval interval{Use::FromWire(use, now),

@@ -5,6 +5,7 @@
 
 #include "compute/owner/key_span.h"
 #include "compute/owner/uses/use.h"
+#include "compute/owner/uses/use_memory.h"
 #include "protocol/topology/route.h"
 
 namespace weir::owner {
@@ -22,7 +23,8 @@ class PastUses {
   // The same, for keys that are joined to it.
   void NoteOtherOwner(Instant time, Instant now);
   void NoteKeys(Instant time, Sender sender) { any_.Note(time, sender); }
-  void NoteInterval(const KeySpan& keys, Instant time, Sender sender);
+  // The lane's memory gets the prefix that all the keys share, as if that were a key.
+  void NoteInterval(const KeySpan& keys, Instant time, Sender sender, UseMemory& memory);
 
   // Of any key, at any owner.
   const Use& any() const { return any_; }
@@ -30,7 +32,8 @@ class PastUses {
   // A pause before this may have made the times from other owners too early.
   Instant worked_out_at() const { return worked_out_at_; }
   // A result before `since` says only that there was no such use since.
-  Instant LastNotBy(const KeySpan& keys, Sender sender, Instant since) const;
+  Instant LastNotBy(const KeySpan& keys, Sender sender, Instant since,
+                    const UseMemory& memory) const;
 
   const std::optional<Source>& source() const { return source_; }
   // Whether it could show that no other sender has used some key since then.
@@ -49,6 +52,9 @@ class PastUses {
   };
 
   void AddToHulls(const Interval& interval);
+  // No interval that has one of the keys was used later.
+  Instant LastOfPrefixes(const KeySpan& keys, Sender sender, Instant since,
+                         const UseMemory& memory) const;
 
   Use any_;        // Of any key.
   Use floor_;      // Of all keys.
@@ -60,6 +66,7 @@ class PastUses {
   std::vector<Interval> intervals_;  // The latest, as a ring.
   size_t oldest_interval_ = 0;
   std::vector<Interval> hulls_;  // Around all earlier ones, by their starts.
+  uint64_t prefix_sizes_ = 0;    // A bit for each size of prefix that was noted.
 };
 
 }  // namespace weir::owner

@@ -118,17 +118,92 @@ TEST(UseMemory, AnotherLaneCopiesOnlyTheVolumesThatItNeeds) {
 
 TEST(PastUses, NoScanIsMissedAndThoseOfOtherPrefixesDoNotCount) {
   std::mt19937_64 random(1);
+  StillLoop loop;
+  UseMemory memory(loop, 64 * kMiB);
   PastUses past;
-  past.NoteInterval(KeySpan::UpTo("", ""), kStart, 1);
+  past.NoteInterval(KeySpan::UpTo("", ""), kStart, 1, memory);
   std::map<std::string, Instant> scanned;
   for (int step = 1; step < 20'000; ++step) {
     const std::string start = fmt::format("app/{}/{}", "abyz"[random() % 4], random() % 100'000);
     past.NoteInterval(KeySpan::UpTo(start, start + "~"), scanned[start] = kStart + step * 1ms,
-                      random());
+                      random(), memory);
   }
   for (const auto& [key, time] : scanned)
-    ASSERT_GE(past.LastNotBy(KeySpan::Through(key, key), 1, time), time) << key;
-  EXPECT_EQ(past.LastNotBy(KeySpan::Through("app/load/1", "app/load/1"), 2, kStart), kStart);
+    ASSERT_GE(past.LastNotBy(KeySpan::Through(key, key), 1, time, memory), time) << key;
+  EXPECT_EQ(past.LastNotBy(KeySpan::Through("app/load/1", "app/load/1"), 2, kStart, memory),
+            kStart);
+}
+
+// A lane that has served a range, and what it knows of the range's past.
+struct Owner {
+  explicit Owner(uint64_t seed) : loop(seed) { loop.BeginTurn(kStart + 1min); }
+
+  bool WasUsed(const KeySpan& keys, Instant since) const {
+    return past.LastNotBy(keys, 1, since, memory) >= since;
+  }
+  void Recall(Owner& source) {
+    Use rest;
+    wire::RecallUses::Reply reply;
+    while (source.memory.Export(kStart, source.past.used_at(), memory.VolumeIds(), reply, rest))
+      memory.Import(std::exchange(reply, {}));
+    source.past.Export(rest, loop.now(), reply);
+    past.ImportIntervals(reply, loop.now());
+  }
+
+  StillLoop loop;
+  UseMemory memory{loop, 64 * kMiB};
+  PastUses past;
+};
+
+TEST(PastUses, ScansOfManyGroupsDoNotCountForTheGroupsBetweenThem) {
+  constexpr int kCount = 20'000;
+  const auto group = [](int number) {
+    return fmt::format("ledger/{{trip:{}}}", number * 7919 % kCount);
+  };
+  Owner first(1);
+  for (int number = 0; number < kCount; number += 2) {
+    first.past.NoteInterval(KeySpan::UpTo(group(number) + ":", group(number) + ";"),
+                            kStart + number * 1ms, 2, first.memory);
+  }
+  Owner next(2);
+  next.Recall(first);
+  for (const Owner* owner : {&first, &next}) {
+    for (int number = 0; number < kCount; ++number) {
+      const std::string key = group(number) + ":fare";
+      ASSERT_EQ(owner->WasUsed(KeySpan::Through(key, key), kStart), number % 2 == 0) << key;
+    }
+  }
+}
+
+TEST(PastUses, NoIntervalOfAnyWidthIsMissedForAnyKeys) {
+  std::mt19937_64 random(1);
+  // Some keys are longer than a prefix, or than the edge of a span.
+  const auto draw = [&] {
+    std::string key(std::array{0, 0, 60, 76}[random() % 4], 'b');
+    for (size_t size = random() % 7; size > 0; --size) key += "abc"[random() % 3];
+    return key;
+  };
+  Owner first(1);
+  std::vector<Bounds> scans;
+  while (scans.size() < 2000) {
+    const std::string start = draw();
+    const std::string end = random() % 200 == 0 ? draw() : start + "abc"[random() % 3];
+    first.past.NoteInterval(KeySpan::UpTo(start, end),
+                            kStart + static_cast<int>(scans.size()) * 1ms, 2, first.memory);
+    scans.push_back({start, end});
+  }
+  Owner next(2);
+  next.Recall(first);
+  for (int step = 0; step < 2000; ++step) {
+    const std::string one = draw();
+    const std::string other = step % 2 == 0 ? one : draw();
+    const KeySpan keys = KeySpan::Through(std::min(one, other), std::max(one, other));
+    for (size_t index = 0; index < scans.size(); ++index) {
+      if (!scans[index].Contains(one) && !scans[index].Contains(other)) continue;
+      const Instant time = kStart + static_cast<int>(index) * 1ms;
+      ASSERT_TRUE(first.WasUsed(keys, time) && next.WasUsed(keys, time)) << one << ' ' << other;
+    }
+  }
 }
 
 }  // namespace
