@@ -161,6 +161,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Three hundred processes, and a plan for a thousand](three-hundred-processes.md)
 - [Six billion keys](six-billion-keys.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [What a command waits for in a proxy, at full size](a-command-through-a-proxy.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 - [Frames in the client](client-frames.md)
 - [Batches at the owner](batches-at-the-owner.md)
