@@ -104,6 +104,13 @@ def percent_of_writes(clients: list[Result], counter: str) -> str:
     return f"{100 * count / max(1, waits_of(clients, 'writes').total()):.3f}"
 
 
+def in_order(clients: list[Result], connections: str) -> str:
+    orders = [client["in_order"] for client in clients]
+    waits = waits_of(orders, connections)
+    return (f"{connections} ({quantile(waits, .5)}, {quantile(waits, .99)}; "
+            f"{late_percent(orders, connections)})")
+
+
 def grouped(results: list[Result], *labels: str) -> list[list[Result]]:
     groups = defaultdict(list)
     for result in results:
@@ -131,6 +138,8 @@ def row_of(results: list[Result], by_machine: bool) -> dict[str, str]:
         "Alarms, moves a run": ", ".join(f"{sum(owner[kind] for owner in owners) / len(runs):.0f}"
                                          for kind in ("alarms", "moves")),
     }
+    row["In order, by connections: median, p99, ms; late, %"] = ", ".join(
+        in_order(clients, count) for count in clients[0]["in_order"])
     if by_machine:
         row["By load machine: late, % (without its stalls; their ms a run)"] = ", ".join(
             f"{late_percent(own)} ({percent_of_writes(own, 'late_anyway')}; "
