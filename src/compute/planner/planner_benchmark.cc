@@ -27,6 +27,11 @@ void Print(Hosts& hosts, std::string_view phase) {
       phase, hosts.ranges.size(), figures.mean_links, figures.worst_links, figures.moves_a_minute,
       figures.copied_gib, figures.busiest_lane, figures.fullest_lane, figures.unserved_percent,
       figures.busiest_memory, figures.fullest_memory);
+  if (!hosts.restless) return;
+  fmt::print("        late-% {:.2f} held-% {:.1f} round-trip-ms {:.2f}", figures.late_percent,
+             figures.held_percent, figures.mean_round_trip_ms);
+  for (const auto& [reason, count] : figures.reasons) fmt::print("; {} {:.1f}", reason, count);
+  fmt::print("\n");
 }
 
 // 20 compute and 40 memory nodes are loaded, rest, serve, lose one node at a time, and serve on.
@@ -59,25 +64,27 @@ BENCHMARK(History)
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 
-// The first minutes of such a cluster on restless hosts.
+// The first minutes of such a cluster on restless hosts, with two lanes a node and a Spread.
 void Restless(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
-    Hosts hosts(20, state.range(0), /*spread=*/1.2, state.range(1));
+    Hosts hosts(20, state.range(0), /*spread=*/1.2, /*lanes=*/2);
+    hosts.state.spreads[""] = *Spread::Parse("", "0-9");
+    hosts.Rest(15s);
+    hosts.Tally();
     hosts.restless = true;
+    hosts.busy_percent = state.range(1);
     hosts.Load(10s);
     hosts.Serve(15s);
     hosts.Rest(15s);
-    hosts.Serve(15s);
-    Print(hosts, "load");
-    hosts.Serve(1min);
+    hosts.Serve(50s);
     Print(hosts, "early");
-    hosts.Serve(3min);
+    hosts.Serve(5min);
     Print(hosts, "later");
   }
 }
 BENCHMARK(Restless)
-    ->ArgNames({"seed", "lanes"})
-    ->ArgsProduct({{1, 2, 3, 4, 5, 6}, {1, 2}})
+    ->ArgNames({"seed", "busy_percent"})
+    ->ArgsProduct({{1, 2, 3, 4}, {45, 65}})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

@@ -24,6 +24,11 @@ class Hosts : public Trial {
     double unserved_percent = 0;
     double moves_a_minute = 0;
     double copied_gib = 0;
+    // On restless hosts: the late writes, and the time for which some owner holds up pipelines.
+    double late_percent = 0;
+    double held_percent = 0;
+    double mean_round_trip_ms = 0;
+    std::map<std::string_view, double> reasons;  // Moves a minute.
   };
 
   // Twice as many memory nodes. The fastest compute node is `spread` times as fast as the slowest.
@@ -31,6 +36,7 @@ class Hosts : public Trial {
       : Trial(compute_count, lanes, 2 * compute_count) {
     planner = Planner({.range_size = 256 * kMiB, .seed = seed});
     random.seed(seed);
+    weather_.seed(~seed);
     is_uniform = true;
     for (int i = 0; i < compute_count; ++i) {
       const double speed = std::lerp(1, spread, Chance()) * 2 / (1 + spread);
@@ -53,7 +59,14 @@ class Hosts : public Trial {
       now += kLookPause;
       Plan plan = planner.Decide(now, state, TakeSurvey(), Instant::max(), TakeSamples(kLookPause));
       DelayCopies(plan.repairs.reconfigures);
+      for (Plan::Split& split : plan.splits) {
+        if (!split.key.empty()) split.key.resize(Key(0).size(), '0');  // A Spread's are short.
+      }
       Obey(plan);
+      for (const Plan::Take& take : plan.takes) {
+        ++sums_.reasons[take.reason];
+        NoteMove(At(take.call.range.bounds.start));
+      }
       take_count += plan.takes.size();
       TakeFigures();
     }
@@ -79,7 +92,8 @@ class Hosts : public Trial {
 
   Figures Tally() {
     const double looks = std::exchange(look_count_, 0);
-    const Figures sums = std::exchange(sums_, {});
+    Figures sums = std::exchange(sums_, {});
+    for (auto& [reason, count] : sums.reasons) count *= 60 / (looks * kLookSeconds);
     return {sums.mean_links / looks,
             sums.worst_links / looks,
             sums.busiest_lane / looks,
@@ -88,12 +102,17 @@ class Hosts : public Trial {
             sums.fullest_memory / looks,
             sums.unserved_percent / looks,
             std::exchange(take_count, 0) * 60 / (looks * kLookSeconds),
-            static_cast<double>(std::exchange(copied_bytes, 0)) / kGiB};
+            static_cast<double>(std::exchange(copied_bytes, 0)) / kGiB,
+            sums.late_percent / looks,
+            sums.held_percent / looks,
+            sums.mean_round_trip_ms / looks,
+            sums.reasons};
   }
 
   double false_alarms_a_second = 0;  // Each takes one range to any lane.
-  // Each machine's round trip wanders between about 5 and 25 ms. The slower it is, the more often
-  // it stalls, and standbys then take some of its ranges. Rates and sizes are noisier too.
+  // Hosts take CPU away from the machines' networks in spells, a quarter of them most of the time.
+  // Round trips grow with that and with the load, as do stalls, in which standbys take ranges.
+  // Rates and sizes are noisier too. See journal/resting.md for what this was fitted to.
   bool restless = false;
 
  private:
@@ -102,16 +121,22 @@ class Hosts : public Trial {
     double drift = 0;
     double offered = 0;
     Instant stalled_until;
-    std::optional<double> slowness;
+    std::optional<bool> is_crowded;
+    double usual_steal = 0;
+    double spell_steal = 0;  // 0 between spells.
+    double spell_seconds = 0;
     double pace = 0;  // What it serves in this look, as a share of that.
   };
 
   static constexpr double kRateEach = 90'000;
   static constexpr double kLookSeconds = kLookPause / 1.0s;
   static constexpr double kSecondsBetweenStalls = 300;  // Of one host.
+  static constexpr double kRestlessRoom = 1.6;  // Their networks fill up before their lanes.
+  static constexpr double kMoveSeconds = 0.03;  // For so long a range's writes are late.
   static constexpr uint64_t kCopyBytesPerLook = 8 * kMiB;
 
-  double Chance() { return static_cast<double>(random() >> 11) * 0x1p-53; }
+  static double Chance(std::mt19937_64& dice) { return static_cast<double>(dice() >> 11) * 0x1p-53; }
+  double Chance() { return Chance(random); }
   // With a deviation of 1.
   double Noise() { return 2 * (Chance() + Chance() + Chance()) - 3; }
 
@@ -134,7 +159,8 @@ class Hosts : public Trial {
     double busiest = 0;
     for (auto& [name, host] : hosts_) {
       host.drift = 0.99 * host.drift + 0.01 * Noise();  // By 7%, within some 20 s.
-      const double busy = host.offered / (host.capacity * (1 + host.drift));
+      const double busy = 
+          host.offered / (host.capacity * (1 + host.drift) * (restless ? kRestlessRoom : 1));
       const double served = 1 / std::max(busy, 1.0);
       if (Chance() < kLookSeconds / kSecondsBetweenStalls) host.stalled_until = now + 2s;
       host.pace = served * (1 + noise * Noise()) * (now < host.stalled_until ? 0.3 : 1);
@@ -162,14 +188,27 @@ class Hosts : public Trial {
       swing += step;
       range.bytes = static_cast<uint64_t>(static_cast<double>(range.bytes) * std::exp(step));
     }
+    std::map<std::string, std::set<std::string>> links;
+    for (const auto& [start, range] : ranges) {
+      links[range.route.owner.node].insert(range.route.range.replicas.begin(),
+                                           range.route.range.replicas.end());
+    }
     for (auto& [name, host] : hosts_) {
-      host.slowness = host.slowness ? 0.99 * *host.slowness + 0.14 * Noise() : Noise();
-      const double factor = std::exp(0.45 * *host.slowness);
-      distances[name] = 1us * static_cast<int>(factor * 6000 * (1 - std::log(1 - Chance())));
+      const double steal = NextSteal(host);
+      const double load = host.offered / kRateEach;
+      const double busy = std::min((0.15 + 0.45 * load) / (1 - steal), 0.96);
+      const double round_trip_ms =
+          (2.5 + 1.5 / (1 - busy) + 10 * steal + 0.08 * static_cast<double>(links[name].size())) *
+          std::exp(0.2 * Noise());
+      distances[name] = 1us * static_cast<int>(1000 * round_trip_ms);
+      const double late = std::clamp(0.013 * (round_trip_ms - 10), 0.0, 0.45);
+      sums_.late_percent += 100 * late * load / static_cast<double>(hosts_.size());
+      sums_.mean_round_trip_ms += round_trip_ms * load / static_cast<double>(hosts_.size());
+      if (load > 0) flowing_ *= 1 - std::min(2 * late, 1.0);
       std::vector<uint32_t>& ages = stall_ages_ms[name];
       for (uint32_t& age : ages) age += kLookPause / 1ms;
       std::erase_if(ages, [](uint32_t age) { return age * 1ms >= wire::Report::kStallMemory; });
-      if (Chance() >= 0.05 * std::pow(factor, 4) * kLookSeconds) continue;
+      if (Chance() >= (0.004 + 0.25 * steal * steal) * kLookSeconds) continue;
       ages.push_back(0);
       for (auto& [start, range] : ranges) {
         if (range.route.owner.node != name || Chance() < 0.5) continue;
@@ -177,8 +216,38 @@ class Hosts : public Trial {
         const size_t standby = std::stoul(name.substr(1)) + 1 + random() % 4;
         Give(start, {fmt::format("c{}", standby % hosts_.size()), home.lane});
         range.home = home;
+        NoteMove(range);
       }
     }
+    // As a lane does.
+    for (auto& [start, range] : ranges) {
+      Instant& since = lent_since_.try_emplace(start, now).first->second;
+      if (!range.home) since = now;
+      if (now > since + 30s) range.home.reset();
+    }
+  }
+
+  // A spell lasts about 20 s, or else just over one.
+  double NextSteal(Host& host) {
+    if (!host.is_crowded) {
+      host.is_crowded = crowded_count_++ % 4 == 1;
+      host.usual_steal = 0.1 * Chance(weather_);
+    }
+    const auto begin_spell = [&](double mean_gap, double mean_length) {
+      if (host.spell_seconds > 0 || Chance(weather_) >= kLookSeconds / mean_gap) return;
+      host.spell_seconds = -mean_length * std::log(1 - Chance(weather_));
+      host.spell_steal = std::lerp(0.15, 0.45, Chance(weather_));
+    };
+    host.spell_seconds -= kLookSeconds;
+    begin_spell(*host.is_crowded ? 12 : 250, 20);
+    begin_spell(40, 1.2);
+    return host.spell_seconds > 0 ? host.spell_steal : host.usual_steal;
+  }
+
+  // Moves at one time hold the pipelines up only once.
+  void NoteMove(const Range& range) {
+    sums_.late_percent += 100 * ShareOf(range) * kMoveSeconds / kLookSeconds;
+    if (!std::exchange(has_moved_, true)) flowing_ *= 1 - 2 * kMoveSeconds / kLookSeconds;
   }
 
   void FailOver(const Range& range) {
@@ -213,6 +282,8 @@ class Hosts : public Trial {
       return std::ranges::max(shares | std::views::values);
     };
     ++look_count_;
+    sums_.held_percent += 100 * (1 - std::exchange(flowing_, 1));
+    has_moved_ = false;
     sums_.mean_links += MeanLinks();
     sums_.worst_links += WorstLinks();
     sums_.fullest_lane += HeaviestLaneShare() * LinkCounts(/*by_lane=*/true).size();
@@ -223,6 +294,11 @@ class Hosts : public Trial {
   std::map<std::string, Host> hosts_;
   std::map<RangeId, uint64_t> filled_;
   std::map<RangeId, double> swings_;  // Of the bytes, as garbage comes and goes.
+  std::map<std::string, Instant> lent_since_;
+  std::mt19937_64 weather_;  // The same spells for every planner.
+  size_t crowded_count_ = 0;
+  double flowing_ = 1;  // The share of this look in which no pipeline is held up.
+  bool has_moved_ = false;
   double rate_each_ = kRateEach;
   Figures sums_;
   size_t look_count_ = 0;
