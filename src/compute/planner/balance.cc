@@ -17,15 +17,20 @@ constexpr double kSlackPerLink = 1.0 / 3;
 constexpr double kPieceMargin = 1.3;
 // A move for the sake of links must lower their price by more than this.
 constexpr double kSavingMin = 0.9;
+// A slow node gives an item away if its pressure is so many times what the taker's will be.
+constexpr double kReliefMargin = 1.2;
+// In choosing the taker, each unwanted link counts as this share more pressure.
+constexpr double kPressurePerLink = 0.1;
 
 }  // namespace
 
 void LaneBalancer::AddLane(const std::string& node, bool closed, Fitness fitness) {
   const size_t index = std::ranges::find(nodes_, node, &Node::name) - nodes_.begin();
-  if (index == nodes_.size()) nodes_.push_back({node});
+  if (index == nodes_.size())
+    nodes_.push_back({.name = node, .weight = fitness.weight, .slow = fitness.slow});
   ++nodes_[index].lane_count;
   nodes_[index].load += fitness.handicap;
-  lanes_.push_back({index, closed, fitness.strained, fitness.handicap});
+  lanes_.push_back({index, closed, fitness.strained || fitness.slow, fitness.handicap});
 }
 
 void LaneBalancer::Add(size_t lane, Item item, std::span<const std::string> replicas,
@@ -44,6 +49,7 @@ void LaneBalancer::Count(size_t lane, const Item& item, int sign) {
   lanes_[lane].load += sign * item.load;
   lanes_[lane].count += sign;
   nodes_[lanes_[lane].node].load += sign * item.load;
+  nodes_[lanes_[lane].node].item_load += sign * item.load;
   for (const uint32_t node : item.replicas) {
     lanes_[lane].links.Add(node, sign);
     nodes_[lanes_[lane].node].links.Add(node, sign);
@@ -218,6 +224,59 @@ std::vector<LaneBalancer::Move> LaneBalancer::Even(double tolerance, double slac
       Make(*choice);
     } else {
       sources.erase(from);
+    }
+  }
+  return std::move(moves_);
+}
+
+double LaneBalancer::Pressure(const Node& node, double added) {
+  return (node.item_load + added) / static_cast<double>(node.lane_count) / node.weight;
+}
+
+std::optional<double> LaneBalancer::ReliefPrice(const Choice& choice) const {
+  const Node& target = nodes_[lanes_[choice.to].node];
+  const double load = ItemOf(choice).load;
+  const double pressure = Pressure(target, load);
+  const double mean = total_load_ / static_cast<double>(lanes_.size());
+  if (load < MeanItemLoad() / 4 || pressure * target.weight > kNodeLoadMax * mean ||
+      pressure * kReliefMargin > Pressure(nodes_[lanes_[choice.from].node])) {
+    return std::nullopt;
+  }
+  return pressure * (1 + kPressurePerLink * AddedExcess(choice));
+}
+
+// From the node's heaviest lane that has such an item, to another node's lightest.
+std::optional<LaneBalancer::Choice> LaneBalancer::FindRelief(size_t node) const {
+  std::optional<Choice> best;
+  std::tuple<double, double, double> best_rank;
+  for (size_t from = 0; from < lanes_.size(); ++from) {
+    if (lanes_[from].node != node) continue;
+    for (size_t to = 0; to < lanes_.size(); ++to) {
+      if (lanes_[to].closed || lanes_[to].strained) continue;
+      for (size_t index = 0; index < lanes_[from].items.size(); ++index) {
+        const Choice choice{from, index, to};
+        const std::optional<double> price = ReliefPrice(choice);
+        if (!price) continue;
+        const std::tuple rank(-lanes_[from].load, *price, lanes_[to].load);
+        if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(choice, rank);
+      }
+    }
+  }
+  return best;
+}
+
+std::vector<LaneBalancer::Move> LaneBalancer::Relieve(size_t move_count_max) && {
+  std::vector<size_t> sources;
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (nodes_[node].slow) sources.push_back(node);
+  }
+  while (moves_.size() < move_count_max && !sources.empty()) {
+    const auto worst =
+        std::ranges::max_element(sources, {}, [&](size_t node) { return Pressure(nodes_[node]); });
+    if (const std::optional<Choice> choice = FindRelief(*worst)) {
+      Make(*choice);
+    } else {
+      sources.erase(worst);
     }
   }
   return std::move(moves_);

@@ -21,8 +21,12 @@ class LaneBalancer {
     absl::InlinedVector<uint32_t, 4> replicas;  // Add() numbers them.
   };
   struct Fitness {
-    bool strained = false;  // It is given nothing while another open lane is not.
-    double handicap = 0;    // Counts as load.
+    // A lane that is strained or slow is given nothing while another open one is neither.
+    bool strained = false;
+    double handicap = 0;  // Counts as load.
+    // These are the same for all lanes of a node. See SlowNodes.
+    double weight = 1;
+    bool slow = false;
   };
   struct Move {
     size_t item = 0;
@@ -32,6 +36,9 @@ class LaneBalancer {
     size_t item = 0;
     double part = 0;  // Of its load.
   };
+
+  // Relieve() takes no node beyond so many times the mean load.
+  static constexpr double kNodeLoadMax = 1.6;
 
   // Lanes are numbered in the order in which they are added. A closed one is given nothing, and at
   // least one must be open.
@@ -57,6 +64,9 @@ class LaneBalancer {
   std::vector<Piece> FindPieces(double tolerance, double slack) const;
   // That of the open lanes.
   double MeanLoad() const;
+  // Takes items off the slow nodes, while their Pressure() is well above what the best other node's
+  // would become. So the worse that one is, the longer a node must have been slow.
+  std::vector<Move> Relieve(size_t move_count_max) &&;
   std::vector<Move> EmptyClosedLanes(size_t move_count_max) &&;
   // Moves and exchanges that take nodes with too many links towards fewer, and take no lane
   // further than `tolerance` from the mean. Each lowers the sum of all items' Price(), so they come
@@ -78,6 +88,9 @@ class LaneBalancer {
     size_t lane_count = 0;
     double load = 0;
     Links links;
+    double item_load = 0;  // Without its lanes' handicaps.
+    double weight = 1;
+    bool slow = false;
   };
   struct Choice {
     size_t from = 0;
@@ -112,6 +125,11 @@ class LaneBalancer {
   // the lanes' loads.
   template <class Suits>
   std::vector<Choice> FindCut(size_t from, size_t index, Suits suits);
+  // A node's load for each lane and for its weight, with so much more.
+  static double Pressure(const Node& node, double added = 0);
+  // What the move of an item off a slow node costs. Nothing if it is not worth making.
+  std::optional<double> ReliefPrice(const Choice& choice) const;
+  std::optional<Choice> FindRelief(size_t node) const;
   const Item& ItemOf(const Choice& choice) const { return lanes_[choice.from].items[choice.index]; }
   void Make(const Choice& choice);
 

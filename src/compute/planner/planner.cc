@@ -53,7 +53,8 @@ constexpr Duration kNewTailTime = 3s;
 constexpr uint64_t kNewTailBytes = 64 * kMiB;
 
 // How far a lane may be above the mean, as a share of that. It is the first after a second's
-// evidence, and falls with the root of that, as the noise does.
+// evidence, and falls with the root of that, as the noise does. It is the largest in a restless
+// cluster whose lanes have time to spare.
 constexpr double kFirstTolerance = 0.2;
 constexpr double kToleranceMin = 0.08;
 constexpr double kToleranceMax = 0.4;
@@ -65,6 +66,7 @@ constexpr Duration kTimeBetweenPieces = 3s;
 constexpr double kIdleWeight = 0.02;
 constexpr Duration kTimeBetweenMoves = 5s;
 constexpr Duration kTimeBetweenLinkCuts = 1s;
+constexpr Duration kRestlessTimeBetweenLinkCuts = 30s;
 // A range with under this share of the mean rate is not moved for its links, which carry little.
 constexpr double kColdShare = 0.1;
 
@@ -130,13 +132,9 @@ struct Planner::Look {
   bool IsDrained(const LaneId& lane_id) const {
     return open_lane_count < lanes.size() && state.IsDraining(lane_id.node);
   }
-  bool IsClosed(const LaneId& lane_id) const {
-    return IsDrained(lane_id) ||
-           (open_lane_count < lanes.size() && slow_nodes.shunned(lane_id.node));
-  }
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
-    if (!view.served || !view.served->home || IsClosed(*view.served->home)) return std::nullopt;
+    if (!view.served || !view.served->home || IsDrained(*view.served->home)) return std::nullopt;
     if (slow_nodes.weight(view.served->home->node) < kHomeWeightMin) return std::nullopt;
     return LaneOf(*view.served->home);
   }
@@ -167,8 +165,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
     if (!lane.reply) continue;
     look.lane_numbers[{lane.lane_id.node, lane.lane_id.lane}] = look.lanes.size();
     look.lanes.push_back(lane.lane_id);
-    const std::string& node = lane.lane_id.node;
-    if (!state.IsDraining(node) && !slow_nodes_.shunned(node)) ++look.open_lane_count;
+    if (!state.IsDraining(lane.lane_id.node)) ++look.open_lane_count;
   }
   look.range_size = options_.range_size;
   for (const auto& [node, inventory] : survey.inventories) {
@@ -224,8 +221,7 @@ void Planner::UpdatePaces(const Look& look) {
         pace.owned_since = look.now;
         const bool was_given = std::exchange(pace.given_to, std::nullopt) == view.route.owner;
         const std::optional<size_t> lane = look.LaneOf(pace.route.owner);
-        if (lane && (!was_given || slow_nodes_.shunned(pace.route.owner.node)))
-          losing_lanes.insert(*lane);
+        if (lane && !was_given) losing_lanes.insert(*lane);
       }
       pace.route = view.route;
       pace.busy_until = {};
@@ -293,7 +289,7 @@ void Planner::AdoptOrphans(Look& look) {
     if (!balancer) balancer = Weigh(look);
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
-    if (!lane || look.IsClosed(view.route.owner)) {
+    if (!lane || look.IsDrained(view.route.owner)) {
       balancer->Add(lane.emplace(balancer->Lightest()), {.load = 1}, {}, /*movable=*/false);
     }
     Give(look, view, look.lanes[*lane], "nobody serves it");
@@ -313,7 +309,7 @@ void Planner::ReturnRanges(Look& look) {
     if (!lane || !CanMove(look, view) || !view.served->learner.empty()) continue;
     const LaneId& home = look.lanes[*lane];
     // If the standby stalls too, the range's own load may be the cause.
-    if (is_calm(home) && (is_calm(view.route.owner) || look.IsClosed(view.route.owner)) &&
+    if (is_calm(home) && (is_calm(view.route.owner) || look.IsDrained(view.route.owner)) &&
         IsGreeted(look, home) && look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
       Give(look, view, home, "whose stall is over");
     }
@@ -453,12 +449,7 @@ void Planner::EvenOut(Look& look) {
       if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
       const RangeView& view = look.cluster_view.ranges[move.item];
       paces_.at(view.id()).moved_at = look.now;
-      const LaneId& from = view.route.owner;
-      const bool is_slow = slow_nodes_.weight(from.node) < kHomeWeightMin;
-      Give(look, view, look.lanes[move.to_lane],
-           look.IsDrained(from) ? "to drain its node"
-           : is_slow            ? "as its node is slow"
-                                : reason);
+      Give(look, view, look.lanes[move.to_lane], reason);
       look.evens_out = true;
     }
     return !moves.empty();
@@ -467,21 +458,22 @@ void Planner::EvenOut(Look& look) {
       std::max<size_t>({2, look.lanes.size() / 4, look.cluster_view.ranges.size() / 32});
   const size_t urgent_count_max = std::max(calm_count_max, look.lanes.size());
   if (look.open_lane_count < look.lanes.size()) {
-    const auto is_drained = [&](const RangeView& view) { return look.IsDrained(view.route.owner); };
     std::vector<const Spread*> kinds = {nullptr};
     for (const auto& [prefix, spread] : look.state.spreads) kinds.push_back(&spread);
     for (const Spread* spread : kinds) {
-      if (give(Weigh(look, spread, is_drained).EmptyClosedLanes(urgent_count_max), "")) return;
-      if (give(Weigh(look, spread).EmptyClosedLanes(std::min(calm_count_max, budget_.left())), ""))
-        return;
+      if (give(Weigh(look, spread).EmptyClosedLanes(urgent_count_max), "to drain its node")) return;
     }
   }
   if (budget_.left() == 0) return;
+  if (traffic_.informed() && slow_nodes_.any_slow() &&
+      give(Weigh(look).Relieve(std::min(calm_count_max, budget_.left())), "as its node is slow")) {
+    return budget_.NoteUpset();
+  }
   for (const auto& [prefix, spread] : look.state.spreads) {
     LaneBalancer balancer = Weigh(look, &spread);
     const double tolerance = kToleranceMin * balancer.MeanLoad();
-    const size_t count_max = std::min(urgent_count_max, budget_.left());
-    give(std::move(balancer).Even(tolerance, tolerance, count_max), "for a spread");
+    give(std::move(balancer).Even(tolerance, tolerance, std::min(urgent_count_max, budget_.left())),
+         "for a spread");
   }
   const size_t count_max = std::min(calm_count_max, budget_.left());
   const std::string_view reason = "to even out the lanes";
@@ -499,14 +491,14 @@ std::vector<LaneBalancer::Move> Planner::EvenByLoad(const Look& look, size_t cou
     return !is_cutting || look.now < paces_.at(view.id()).reshaped_at + kCuttingTime;
   };
   const LaneBalancer balancer = Weigh(look, nullptr, may_move);
-  const bool needs_room = is_cutting || !slow_nodes_.have_room();
-  const double relative_tolerance =
-      std::max(Tolerance(traffic_), needs_room ? 0 : budget_.tolerance());
+  const bool is_coarse = budget_.restless() && !is_cutting && slow_nodes_.have_room();
+  const double relative_tolerance = is_coarse ? kToleranceMax : Tolerance(traffic_);
   const double tolerance = relative_tolerance * balancer.MeanLoad();
   if (!balancer.IsUneven(tolerance)) return {};
   if (is_cutting || balancer.IsUneven(kToleranceMax * balancer.MeanLoad()))
     count_max = std::min(std::max(count_max, look.lanes.size()), budget_.left());
-  auto moves = LaneBalancer(balancer).Even(tolerance, tolerance / 2, count_max);
+  auto moves =
+      LaneBalancer(balancer).Even(tolerance, is_coarse ? tolerance : tolerance / 2, count_max);
   if (!moves.empty() || is_cutting || relative_tolerance > kPieceToleranceMax ||
       look.now < pieces_wanted_at_ + kTimeBetweenPieces) {
     return moves;
@@ -523,7 +515,8 @@ std::vector<LaneBalancer::Move> Planner::EvenByLoad(const Look& look, size_t cou
 
 // An idle cluster stays still: links cost it nothing, and the next load may need other owners.
 std::vector<LaneBalancer::Move> Planner::CutLinks(const Look& look) {
-  if (traffic_.idle() || look.now < links_cut_at_ + kTimeBetweenLinkCuts) return {};
+  const Duration pause = budget_.restless() ? kRestlessTimeBetweenLinkCuts : kTimeBetweenLinkCuts;
+  if (traffic_.idle() || look.now < links_cut_at_ + pause) return {};
   links_cut_at_ = look.now;
   const double share_min = kColdShare / static_cast<double>(look.cluster_view.ranges.size());
   const auto may_move = [&](const RangeView& view) {
@@ -545,15 +538,16 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
   const double idle_weight = std::max(kIdleWeight, 1 - traffic_.total_share());
   double weight_sum = 0;
   for (const LaneId& lane_id : look.lanes) {
-    if (!look.IsClosed(lane_id)) weight_sum += slow_nodes_.weight(lane_id.node);
+    if (!look.IsDrained(lane_id)) weight_sum += slow_nodes_.weight(lane_id.node);
   }
   const double fair_load = spread == nullptr && traffic_.informed() ? range_count / weight_sum : 0;
   for (const LaneId& lane_id : look.lanes) {
     const double handicap =
         std::max(strain_.handicap(lane_id), 1 - slow_nodes_.weight(lane_id.node));
-    const bool is_closed = look.IsClosed(lane_id);
+    const bool is_closed = look.IsDrained(lane_id);
     balancer.AddLane(lane_id.node, is_closed,
-                     {strain_.strained(lane_id), is_closed ? 0 : handicap * fair_load});
+                     {strain_.strained(lane_id), is_closed ? 0 : handicap * fair_load,
+                      slow_nodes_.weight(lane_id.node), slow_nodes_.slow(lane_id.node)});
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];
@@ -567,11 +561,10 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
     if (!lane) continue;
     const std::vector<std::string>& replicas = view.route.range.replicas;
     // A learner would have to start again.
-    const bool movable =
-        !home && CanMove(look, view) &&
-        (look.IsDrained(view.route.owner) ||
-         (view.served->learner.empty() && !look.state.IsAssigned(view.bounds()) &&
-          (look.IsClosed(view.route.owner) || look.now >= pace.moved_at + kTimeBetweenMoves)));
+    const bool movable = !home && CanMove(look, view) &&
+                         (look.IsDrained(view.route.owner) ||
+                          (view.served->learner.empty() && !look.state.IsAssigned(view.bounds()) &&
+                           look.now >= pace.moved_at + kTimeBetweenMoves));
     const double load = spread != nullptr ? range_count * spread->PartIn(view.bounds())
                         : traffic_.informed()
                             ? idle_weight + range_count * traffic_.share(view.id())
@@ -624,7 +617,7 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     if (!is_new_tail && (look.plan.hurried || look.evens_out)) continue;
     const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
     // While owners keep changing, copies that followed them would never arrive.
-    const bool stays = budget_.tolerance() <= kPieceToleranceMax;
+    const bool stays = !budget_.restless();
     candidates.push_back({&view, is_new_tail, stays ? look.now - pace.owned_since : 0ns,
                           has_laggard, !traffic_.idle()});
   }

@@ -65,7 +65,7 @@ struct Plan {
 // then:
 //   1. gives the ranges that no lane serves an owner, where leases have not, and returns those
 //      that standbys have taken;
-//   2. evens out the lanes, by Traffic, Strain and SlowNodes, and keeps their Links few
+//   2. relieves SlowNodes, evens out the lanes by Traffic and Strain, and keeps their Links few
 //      (LaneBalancer), all within one MoveBudget;
 //   3. splits the ranges that are too large, cuts those that have or may get too much of the load
 //      (Division), and joins those that stay small (Joins);

@@ -2,29 +2,29 @@
 
 #include <cmath>
 
+#include "compute/planner/balance.h"
+
 namespace weir::control {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
-constexpr double kRoundTripSeconds = 1;
+constexpr double kRoundTripSeconds = 0.5;
 constexpr double kBusySeconds = 10;
 // So that one stall does not make a node slow.
-constexpr double kRiseMsMax = 20;
+constexpr double kRiseMsMax = 35;
 // A node is slow beyond so many times the usual round trip, if that makes some of its writes late.
-constexpr double kSlowFactor = 1.8;
+constexpr double kSlowFactor = 1.5;
 constexpr double kSlowMsMin = 11;
-// At twice that round trip, its weight falls to a third in the first time. It needs the second to
-// rise from 0 to 1.
-constexpr double kFallSeconds = 1;
-constexpr double kRiseSeconds = 90;
-constexpr double kShunnedWeight = 0.15;
-// The nodes that are well get neither more than the first times an even load, nor busier than the
-// second.
-constexpr double kLoadFactorMax = 1.6;
-constexpr double kBusyShareMax = 0.6;
-constexpr double kRoomyBusyShare = 0.5;
+// Its weight falls by the cube of its round trip, as its late writes rise: by a tenth in 2 s at 1.5
+// times that round trip, and in 0.2 s at three times.
+constexpr double kFallSeconds = 40;
+constexpr double kRiseSeconds = 90;  // From 0 to 1.
+// The weights stay so high that the nodes that are well would be no busier than this. Much of a
+// lane's time goes into its turns, whatever their load, so they will be less.
+constexpr double kBusyShareMax = 0.85;
+constexpr double kRoomyBusyShare = 0.7;
 // The weights are raised to that in such steps.
 constexpr double kStep = 1.02;
 constexpr double kWeightMin = 0.01;
@@ -38,7 +38,14 @@ double SlowNodes::weight(const std::string& node) const {
   return found == nodes_.end() ? 1 : found->second.weight;
 }
 
-bool SlowNodes::shunned(const std::string& node) const { return weight(node) < kShunnedWeight; }
+bool SlowNodes::slow(const std::string& node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.slow;
+}
+
+bool SlowNodes::any_slow() const {
+  return std::ranges::any_of(nodes_, [](const auto& entry) { return entry.second.slow; });
+}
 
 void SlowNodes::Measure(const ClusterState& state, const Survey& survey, double seconds) {
   struct Sample {
@@ -61,8 +68,8 @@ void SlowNodes::Measure(const ClusterState& state, const Survey& survey, double 
   for (const auto& [name, sample] : samples) {
     Node& node = nodes_[name];
     node.in_use = sample.round_trip > 0ms;
-    const double rise =
-        (node.in_use ? sample.round_trip : sample.survey).count() - node.round_trip_ms;
+    node.latest_ms = (node.in_use ? sample.round_trip : sample.survey).count();
+    const double rise = node.latest_ms - node.round_trip_ms;
     node.round_trip_ms += (1 - std::exp(-seconds / kRoundTripSeconds)) * std::min(rise, kRiseMsMax);
     node.busy_share =
         std::lerp(sample.busy_share, node.busy_share, std::exp(-seconds / kBusySeconds));
@@ -93,16 +100,20 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
   have_room_ = has_headroom && busy_share <= kRoomyBusyShare;
   const double slow_ms = std::max(kSlowMsMin, kSlowFactor * UsualRoundTripMs());
   for (auto& [name, node] : nodes_) {
-    const double excess = node.round_trip_ms / slow_ms - 1;
-    if (excess <= 0 || !has_headroom) {
+    // A spell must have lasted to count, and counts no longer once it has ended.
+    const double excess = std::pow(std::min(node.round_trip_ms, node.latest_ms) / slow_ms, 3) - 1;
+    node.slow = excess > 0 && has_headroom && (node.in_use || node.weight < 1) &&
+                nodes_.size() >= kNodeCountMin;
+    if (node.slow) {
+      node.weight = std::max(node.weight * std::exp(-excess * seconds / kFallSeconds), kWeightMin);
+    } else if (excess <= 0 || !has_headroom) {
       node.weight =
           std::min(node.weight + seconds / (has_headroom ? kRiseSeconds : kBusySeconds), 1.0);
-    } else if ((node.in_use || shunned(name)) && nodes_.size() >= kNodeCountMin) {
-      node.weight *= std::exp(-excess * seconds / kFallSeconds);
     }
   }
   // By a factor, so that the slowest gain the least.
-  const double mean_min = std::clamp(busy_share / kBusyShareMax, 1 / kLoadFactorMax, 1.0);
+  const double mean_min =
+      std::clamp(busy_share / kBusyShareMax, 1 / LaneBalancer::kNodeLoadMax, 1.0);
   while (!nodes_.empty() && Mean(&Node::weight) < mean_min) {
     for (auto& [name, node] : nodes_)
       node.weight = std::clamp(kStep * node.weight, kWeightMin, 1.0);

@@ -8,18 +8,19 @@ namespace weir::control {
 // Gives each compute node a weight: how much load it should get, against a node that is well.
 //
 // A node whose round trips to memory nodes take far longer than the others', as on a crowded host,
-// has most of a cluster's late writes. Its weight falls for as long as that lasts, the faster the
-// slower it is, and otherwise rises slowly. The weights together stay high enough for the nodes
-// that are well to carry the rest. See journal/slow-spells.md.
+// has most of a cluster's late writes. It is **slow**. Its weight falls for as long as that lasts,
+// the faster the slower it is, and otherwise rises slowly. So a weight sums up the harm that a node
+// has lately done. The weights together stay high enough for the nodes that are well to carry the
+// rest. See journal/resting.md.
 class SlowNodes {
  public:
   // `has_headroom` says that most lanes keep up with their input.
   void Observe(Instant now, const ClusterState& state, const Survey& survey, bool has_headroom);
 
-  // From 0 to 1.
+  // Above 0, and at most 1.
   double weight(const std::string& node) const;
-  // It should have no ranges.
-  bool shunned(const std::string& node) const;
+  bool slow(const std::string& node) const;
+  bool any_slow() const;
   // Whether most nodes could take more load.
   bool have_room() const { return have_room_; }
 
@@ -28,8 +29,10 @@ class SlowNodes {
     // These two are smoothed.
     double round_trip_ms = 0;  // While it has no requests, that of its surveys.
     double busy_share = 0;     // Of its busiest lane.
+    double latest_ms = 0;
     bool in_use = false;
     double weight = 1;
+    bool slow = false;
   };
 
   void Measure(const ClusterState& state, const Survey& survey, double seconds);

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "compute/planner/test_trial.h"
+#include "compute/planner/test_hosts.h"
 
 namespace weir::control {
 namespace {
@@ -58,9 +58,9 @@ TEST_F(SlowNodesTest, ASlowNodeIsSoonEmptiedAndReturnsSlowly) {
 
 TEST_F(SlowNodesTest, OneThatStaysSlowStaysEmpty) {
   trial.distances["c1"] = 45ms;
-  Serve(10s);
+  Serve(2min);
   trial.take_count = 0;
-  Serve(6min);
+  Serve(4min);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
   EXPECT_EQ(trial.take_count, 0);
 }
@@ -94,6 +94,32 @@ TEST_F(SlowNodesTest, OneThatIsSlowOnlyUnderLoadKeepsWhatItCanCarry) {
   EXPECT_LE(trial.take_count, 60) << "in five minutes";
 }
 
+TEST_F(SlowNodesTest, SpellsMoveRangesOnlyOffTheNodesThatAreSlow) {
+  size_t other_count = 0;
+  for (int spell = 0; spell < 8; ++spell) {
+    const std::string slow = fmt::format("c{}", spell);
+    SetAll(trial.distances, 5ms);
+    trial.distances[slow] = 25ms;
+    for (const Instant end = trial.now + 8s; trial.now < end;) {
+      Use();
+      const auto before = trial.ranges;
+      for (const Plan::Take& take : trial.Look().takes)
+        other_count += before.at(take.call.range.bounds.start).route.owner.node != slow;
+    }
+    EXPECT_LE(ShareOf(slow), 0.5);
+  }
+  EXPECT_LE(other_count, 4);
+  EXPECT_EQ(trial.ranges.size(), 80);
+}
+
+TEST_F(SlowNodesTest, LanesThatAreOverHalfBusyStillRelieveOne) {
+  trial.busy_percent = 65;
+  Serve(30s);
+  trial.distances["c1"] = 45ms;
+  Serve(2s);
+  EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
+}
+
 TEST_F(SlowNodesTest, TheRestGetABoundedLoadIfManyAreSlow) {
   for (int node = 0; node < 12; ++node) trial.distances[fmt::format("c{}", node)] = 45ms;
   Serve(1min);
@@ -124,7 +150,7 @@ TEST_F(SlowNodesTest, ALaneThatIsSlowToTakeRangesIsGivenNoSecondShare) {
 }
 
 TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
-  trial.busy_percent = 70;
+  trial.busy_percent = 90;
   Serve(30s);
   trial.distances["c1"] = 45ms;
   Serve(20s);

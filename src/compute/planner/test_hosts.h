@@ -135,7 +135,9 @@ class Hosts : public Trial {
   static constexpr double kMoveSeconds = 0.03;  // For so long a range's writes are late.
   static constexpr uint64_t kCopyBytesPerLook = 8 * kMiB;
 
-  static double Chance(std::mt19937_64& dice) { return static_cast<double>(dice() >> 11) * 0x1p-53; }
+  static double Chance(std::mt19937_64& dice) {
+    return static_cast<double>(dice() >> 11) * 0x1p-53;
+  }
   double Chance() { return Chance(random); }
   // With a deviation of 1.
   double Noise() { return 2 * (Chance() + Chance() + Chance()) - 3; }
@@ -159,7 +161,7 @@ class Hosts : public Trial {
     double busiest = 0;
     for (auto& [name, host] : hosts_) {
       host.drift = 0.99 * host.drift + 0.01 * Noise();  // By 7%, within some 20 s.
-      const double busy = 
+      const double busy =
           host.offered / (host.capacity * (1 + host.drift) * (restless ? kRestlessRoom : 1));
       const double served = 1 / std::max(busy, 1.0);
       if (Chance() < kLookSeconds / kSecondsBetweenStalls) host.stalled_until = now + 2s;

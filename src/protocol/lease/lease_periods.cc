@@ -23,6 +23,9 @@ constexpr Duration kBusyLanesSpacing = 3ms;
 constexpr size_t kEndedCountMax = 256;
 // Longer than a handshake may take, after which the connection is a Caller.
 constexpr Duration kNeedLength = 15s;
+// While round trips take nearly as long as a lease, each answer begins one that soon runs out. So
+// lapses that are no further apart than this get one line in the log.
+constexpr Duration kSpellGap = 5s;
 
 Counter fences("weir_lease_fences_total",
                "Times that this node was fenced for having lost its lease");
@@ -305,7 +308,8 @@ void LeasePeriods::Break() {
 
 // Not where they happen, as the lanes must not wait for the log.
 void LeasePeriods::LogChanges() {
-  if (const Instant ended_at = ended_at_; std::exchange(logged_end_, ended_at) != ended_at) {
+  const Instant ended_at = ended_at_;
+  if (ended_at > std::exchange(logged_end_, ended_at) + kSpellGap) {
     spdlog::info(
         "this node has lost its lease, and takes the writes that were sent until now for late");
   }

@@ -15,7 +15,7 @@ constexpr uint32_t kProbationBeats = 32;
 constexpr Duration kHomeLifetime = 30s;
 constexpr Duration kIdleAfter = 3s;
 constexpr size_t kRetryBytesMax = 2 * kMiB;
-// A take-over and the clients' resends take about so many round trips.
+// A take-over takes about so many round trips, and a write that it has held up one more.
 constexpr int kRoundTripsPerTakeOver = 4;
 // A write that waits for longer is late.
 constexpr Duration kWaitMax = 50ms;
@@ -31,7 +31,7 @@ constexpr Duration kAttendancePause = 250ms;
 // by themselves. See journal/patient-standbys.md.
 Duration PatienceFor(Duration round_trip) {
   const Duration take_over = kRoundTripsPerTakeOver * round_trip;
-  const Duration lateness = std::max(2 * take_over - kWaitMax, Duration());
+  const Duration lateness = std::max(2 * take_over + round_trip - kWaitMax, Duration());
   return std::min(take_over + kPatiencePerLateness * lateness, kPatienceMax);
 }
 

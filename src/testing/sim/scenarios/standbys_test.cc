@@ -152,6 +152,13 @@ TEST_P(Standby, WaitsForAsLongAsATakeOverWouldTake) {
   EXPECT_EQ(TakeoverCount(), 1);
 }
 
+TEST_P(Standby, SitsOutAShortStallWhoseWritesWouldBeLateAnyway) {
+  SetRoundTrip(6500us);
+  Stall(owner(), 45ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
 TEST_P(Standby, WaitsFarLongerWhereATakeOverWouldHideNothing) {
   SetRoundTrip(10ms);
   Stall(owner(), 100ms);
