@@ -1,6 +1,8 @@
 #include "protocol/lease/lease_periods.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 namespace weir::lease {
 namespace {
@@ -317,6 +319,18 @@ TEST_F(LeasePeriodsTest, AWitnessMayRestartWithAnotherClock) {
   their_lead_ = 0h;
   Run(kLength);
   EXPECT_EQ(lease_periods_.current(), 1);
+}
+
+TEST_F(LeasePeriodsTest, ASpellOfLapsesGetsOneLineInTheLog) {
+  const auto usual_logger = spdlog::default_logger();
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+  for (int spell = 0; spell < 2; ++spell) {
+    Run(10s);
+    for (int lapse = 0; lapse < 20; ++lapse, Run(300ms)) Freeze(2 * kLength);
+  }
+  spdlog::set_default_logger(usual_logger);
+  EXPECT_EQ(sink->last_formatted().size(), 2);
 }
 
 }  // namespace
