@@ -140,7 +140,7 @@ def test_a_route_from_after_a_join_erases_no_restored_copy(cluster, tmp_path, ma
     if marks == "deleted":
         trust_disks(cluster)
     wait_until(lambda: cluster.status()["healthy"] or "accept-loss" in remedies(cluster))
-    cluster.run("recover", "--accept-loss")
+    cluster.run("recover", "--accept-loss", "--no-unlisted-nodes")
     cluster.wait_healthy()
     assert everything(cluster.redis()) == rows
 
@@ -175,7 +175,9 @@ def test_a_recovery_from_before_a_join_gives_every_key_a_range(cluster, tmp_path
     cluster.up(check=False, timeout="3s")
 
     wait_until(lambda: "accept-loss" in remedies(cluster))
-    cluster.run("recover", "--accept-loss", *["--no-unlisted-nodes"] * (upper_copy == "deleted"))
+    # Without routes nothing shows that the upper copy is from before a join.
+    cluster.run("recover", "--accept-loss",
+                *["--no-unlisted-nodes"] * (upper_copy == "deleted" or routes == "kept"))
     cluster.wait_healthy()
     assert differences(everything(cluster.redis()), rows) == []
     write(cluster.redis(), {b"b0": b"new"})

@@ -11,6 +11,6 @@
 
 **Not chosen.** The flag could be required for every source of another range. But a member that has merely not applied the last split is the usual survivor, and is no older than any copy that is a little behind.
 
-**Cost.** A survivor that has missed a join now needs the flag too. `test_the_last_copy_of_a_joined_range_is_kept_for_the_recovery` had relied on its absence, and now expects the refusal first.
+**Cost.** A survivor that has missed a join now needs the flag too. `test_the_last_copy_of_a_joined_range_is_kept_for_the_recovery` had relied on its absence, and now expects the refusal first. Two tests in `test_voting.py`, which put disks back from before a join, now give it.
 
 **Tests.** That one, `test_a_copy_from_before_a_join_needs_the_flag_if_it_begins_below_the_range`, and the three tests with `Flag` in `missed_joins_test.cc`.
