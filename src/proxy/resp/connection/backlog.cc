@@ -24,13 +24,19 @@ void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
 bool Backlog::Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind kind) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
   const Duration wait = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
+  if (kRivalDeadlineMs > 0) {
+    const bool is_late = !excused && (wait > kRivalDeadlineMs * 1ms || now < overflows_until_);
+    if (is_late) overload_.Activate(now);
+    return is_late;
+  }
   const bool was_overloaded = overloaded(now);
   overload_.Observe(now, excused                  ? 0ns
                          : now < overflows_until_ ? 1h
                          : now < flows_until_     ? wait
                                                   : 0ns);
   if (!was_overloaded && overloaded(now)) of_lane_.Activate(now);
-  if (!excused && now < std::min(relapses_until_, flows_until_) && of_lane_.active(now))
+  if (kRivalRelapses != 0 && !excused && now < std::min(relapses_until_, flows_until_) &&
+      of_lane_.active(now))
     overload_.Activate(now);
   if (!overloaded(now)) return false;
   relapses_until_ = now + kRelapseTime;

@@ -4,6 +4,7 @@
 
 #include "common/base/fifo.h"
 #include "common/rpc/overload.h"
+#include "proxy/resp/connection/rivals.h"
 
 namespace weir::resp {
 
@@ -46,7 +47,8 @@ class Backlog {
   Instant flows_until_;
   Instant overflows_until_;
   // A low target, because a refusal must also wait for the replies ahead of it.
-  rpc::Overload overload_{{.tolerated = 50ms, .target = 6ms}};
+  rpc::Overload overload_{
+      {.tolerated = 50ms, .target = kRivalTargetMs * 1ms, .calm = kRivalCalmMs * 1ms}};
 };
 
 }  // namespace weir::resp

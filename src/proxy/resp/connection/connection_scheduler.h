@@ -5,6 +5,7 @@
 #include "common/io/loop/loop.h"
 #include "common/rpc/overload.h"
 #include "proxy/resp/connection/limit_watch.h"
+#include "proxy/resp/connection/rivals.h"
 
 namespace weir::resp {
 
@@ -141,7 +142,7 @@ class ConnectionScheduler {
   size_t load_ = 0;
   size_t first_value_size_ = 0;
   Instant first_value_expiry_;
-  rpc::Overload overload_;
+  rpc::Overload overload_{{.calm = kRivalCalmMs * 1ms}};
   LimitWatch limit_watch_;
   // Only large reads wait for room, and their clients expect them to take a while.
   rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};

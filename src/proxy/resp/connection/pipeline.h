@@ -138,7 +138,9 @@ class Pipeline final : client::Completion {
     Window::Numbers predecessors;  // Those that have not settled.
   };
 
-  bool MayLimit() const { return connection_scheduler_.limit_watch().allows_limits(loop_.now()); }
+  bool MayLimit() const {
+    return kRivalLimits != 0 && connection_scheduler_.limit_watch().allows_limits(loop_.now());
+  }
   void Limit() {
     if (!MayLimit()) return;
     if (!patient_ && loop_.now() >= limited_until_) load_limit_.StartFrom(load_);
