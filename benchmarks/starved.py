@@ -24,6 +24,8 @@ from stalls import stall
 from cluster import WEIR, Cluster
 from waiting import wait_until
 
+COUNTED = ("refused_total{", "shed_total", "fences")
+
 
 def parse_flags() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -36,6 +38,7 @@ def parse_flags() -> argparse.Namespace:
     add("--stall-ms", type=float, nargs=2, default=[20, 300], metavar=("LEAST", "MOST"))
     add("--stalled-share", type=float, default=0.3, help="of the time")
     add("--hogs", type=int, default=0, help="busy programs on the same core")
+    add("--threads", type=int, default=1, help="of the load, each with a core of the nodes'")
     add("--seed", type=int, default=1)
     add("--program", type=Path, default=WEIR)
     add("--dir", type=Path, help="where to make the cluster's temporary folder")
@@ -43,15 +46,14 @@ def parse_flags() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def start(stack: ExitStack, words: list[Any], core: int, **options: Any) -> Any:
-    process = stack.enter_context(
-        subprocess.Popen(["taskset", "-c", str(core), *map(str, words)], **options))
+def start(stack: ExitStack, words: list[Any], core: int | None = None, **options: Any) -> Any:
+    pin = [] if core is None else ["taskset", "-c", core]
+    process = stack.enter_context(subprocess.Popen([*map(str, pin + words)], **options))
     stack.callback(process.kill)
     return process
 
 
-def start_relay(stack: ExitStack, cluster: Cluster, round_trip_ms: list[float],
-                core: int) -> dict[str, str]:
+def start_relay(stack: ExitStack, cluster: Cluster, round_trip_ms: list[float]) -> dict[str, str]:
     """Returns the environment of a program that is to go through it."""
     if not any(round_trip_ms):
         return dict(os.environ)
@@ -61,7 +63,7 @@ def start_relay(stack: ExitStack, cluster: Cluster, round_trip_ms: list[float],
     subprocess.run(["g++", "-o", relay, f"{relay}.o"], check=True)
     subprocess.run(["g++", "-shared", "-o", f"{relay}.so", f"{relay}.o"], check=True)
     ports = [node["address"].split(":")[1] for node in cluster.nodes("compute")]
-    start(stack, [relay, *round_trip_ms, *ports], core)
+    start(stack, [relay, *round_trip_ms, *ports])
     return {**os.environ, "LD_PRELOAD": f"{relay}.so", "WANDERING_PORTS": " ".join(ports)}
 
 
@@ -81,7 +83,7 @@ def count_refusals(cluster: Cluster, with_proxy: bool) -> dict[str, float]:
     counts: dict[str, float] = {}
     for node in cluster.nodes("compute") + (cluster.nodes("proxy") if with_proxy else []):
         for name, value in cluster.metrics(node["name"]).items():
-            if any(word in name for word in ("refused_total", "shed_total", "fences", "deadline")):
+            if any(word in name for word in COUNTED):
                 counts[name] = counts.get(name, 0) + value
     return counts
 
@@ -89,25 +91,25 @@ def count_refusals(cluster: Cluster, with_proxy: bool) -> dict[str, float]:
 def main() -> None:
     flags = parse_flags()
     use_program(flags.program)
-    *node_cores, load_core, starved_core = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, node_cores)
+    starved_core, *cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[flags.threads:])
     has_proxy = flags.interface == "proxy"
     with ExitStack() as stack:
         cluster = stack.enter_context(local_cluster(flags.dir, *words_of(
             compute=2, compute_lanes=1, memory_lanes=1, proxies=1, proxy_lanes=1, ack="memory",
             pool_size="1GiB")))
-        os.sched_setaffinity(0, [load_core])
-        way = start_relay(stack, cluster, flags.round_trip_ms, load_core)
+        os.sched_setaffinity(0, cores[:flags.threads])
+        way = start_relay(stack, cluster, flags.round_trip_ms)
         words = [flags.program, "bench", *words_of(
-            dir=cluster.dir, json=True, rate=flags.rate, keys=200_000, threads=1, settle="0s",
-            duration=f"{flags.duration}s"), *flags.bench]
+            dir=cluster.dir, json=True, rate=flags.rate, keys=200_000, settle="0s",
+            threads=flags.threads, duration=f"{flags.duration}s"), *flags.bench]
         progress = stack.enter_context(tempfile.NamedTemporaryFile("w+"))
         output = stack.enter_context(tempfile.TemporaryFile("w+"))
         if has_proxy:
             victim = start_proxy(stack, cluster, starved_core, way)
             words.append(f"--resp={cluster.node('proxy-0')['resp']}")
             words += [] if "--connections" in "".join(flags.bench) else ["--connections=64"]
-            bench = start(stack, words, load_core, stdout=output, stderr=progress)
+            bench = start(stack, words, stdout=output, stderr=progress)
         else:
             victim = bench = start(stack, words, starved_core, env=way, stdout=output,
                                    stderr=progress)
