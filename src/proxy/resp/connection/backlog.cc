@@ -21,7 +21,8 @@ void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
   }
 }
 
-bool Backlog::Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind kind) {
+bool Backlog::Sheds(Instant now, uint64_t end, bool excused, bool has_stalled,
+                    rpc::Overload::Kind kind) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
   const Duration wait = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
   if (kRivalDeadlineMs > 0) {
@@ -29,6 +30,7 @@ bool Backlog::Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind
     if (is_late) overload_.Activate(now);
     return is_late;
   }
+  if (has_stalled && !overloaded(now) && wait < kWaitMax && !overflows(now)) excused = true;
   const bool was_overloaded = overloaded(now);
   overload_.Observe(now, excused                  ? 0ns
                          : now < overflows_until_ ? 1h

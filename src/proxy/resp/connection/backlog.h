@@ -18,6 +18,8 @@ class Backlog {
  public:
   // A client that has sent nothing for so long has sent a batch, and waits for it.
   static constexpr Duration kPause = 100ms;
+  // No stall excuses a longer wait.
+  static constexpr Duration kWaitMax = 1s;
 
   // It is shared by the lane's connections.
   explicit Backlog(rpc::Overload& of_lane) : of_lane_(of_lane) {}
@@ -29,7 +31,7 @@ class Backlog {
 
   // For each command, as its turn comes. It ends at that offset. Returns whether the overload calls
   // for its refusal. An `excused` command counts against there being one.
-  bool Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind kind);
+  bool Sheds(Instant now, uint64_t end, bool excused, bool has_stalled, rpc::Overload::Kind kind);
   // For a command that was refused later on.
   void CountRefusal(Instant now) { overload_.Count(now, /*refused=*/true); }
   bool overflows(Instant now) const { return now < overflows_until_; }

@@ -28,6 +28,8 @@ constexpr size_t kReadAheadSize = 16 * kKiB;
 constexpr size_t kTimedInputSize = 4 * kMiB;
 // The part of the lane's memory that all such input may take.
 constexpr size_t kTimedInputDivisor = 8;
+// A lane that has left input over for so long queues all long input before it serves any.
+constexpr Duration kBehindMin = 10ms;
 constexpr size_t kUnreadSize = 512 * kKiB;
 // A hang-up cannot be told from a half-close, after which the client still wants its replies.
 constexpr Duration kHungUpPatience = 250ms;
@@ -134,8 +136,14 @@ size_t Connection::OnData(std::string_view bytes) {
   received_at_ = shared_.loop.now();
   record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
+  if (wait_ == Wait::kInput && input_.empty() && pipeline_.empty()) burst_ = {};
+  // Or a lane that is behind would read only as much as it serves, and never see its backlog.
+  if (kRivalReadsFirst != 0 && wait_ == Wait::kInput && bytes.size() >= kReadAheadSize &&
+      shared_.loop.behind_for() > kBehindMin) {
+    wait_ = Wait::kTurn;
+    shared_.connection_scheduler.Call(*this);
+  }
   if (wait_ == Wait::kInput && input_.empty()) {
-    if (pipeline_.empty()) burst_ = {};
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
     if (!input.empty()) {
@@ -246,9 +254,11 @@ bool Connection::ShedsNext() {
                            (now < received_at_ + Backlog::kPause || backlog_.overflows(now));
   pipeline_.SetSheddable(is_pressing && reads && !IsBulk());
   const bool excused = unparsed_size < kModestCount * size || !reads;
-  const bool sheds = backlog_.Sheds(now, next_end_, excused, writes ? kWrite : kRead);
+  const bool sheds =
+      backlog_.Sheds(now, next_end_, excused, shared_.connection_scheduler.has_just_stalled(),
+                     writes ? kWrite : kRead);
   if (!backlog_.overloaded(now) || IsBulk()) return false;
-  pipeline_.OnOverload();
+  pipeline_.OnOverload(now + kRivalCalmMs * 1ms);
   return sheds;
 }
 

@@ -176,7 +176,7 @@ void Pipeline::SubmitReply(std::unique_ptr<Request> request) {
 // Otherwise the commands of one slow owner would fill the flight, and stop those of all others.
 void Pipeline::ExcuseStraggler() {
   const Number number = window_.end_number() - 1 - kStragglerDistance;
-  if (window_.IsSettled(number) || IsLimited() || loop_.now() < overloaded_until_) return;
+  if (window_.IsSettled(number) || patient_ || loop_.now() < overloaded_until_) return;
   Slot& slot = window_.at(number);
   if (slot.state != State::kSent || slot.straggles || slot.load > ConnectionScheduler::kSmallLoad)
     return;
@@ -273,8 +273,11 @@ void Pipeline::Review(Follower& follower) {
 std::optional<std::string_view> Pipeline::RefusalOf(const Slot& follower) const {
   if (refusing_ || (dropping_ && !follower.is_write() && !ClosesSnapshot(follower)))
     return "BUSY the node is stopping";
-  if (loop_.now() < overloaded_until_ && loop_.now() - follower.arrived > kFollowerPatience)
+  const Duration wait = loop_.now() - follower.arrived;
+  if (loop_.now() < overloaded_until_ ? wait > kFollowerPatience
+                                      : sheddable_ && wait > Backlog::kWaitMax) {
     return kTooFast;
+  }
   return std::nullopt;
 }
 
@@ -587,17 +590,10 @@ void Pipeline::OnOutcome(Number number, Status status, const Outcome& outcome) {
 Status Pipeline::BeginAnswer(Slot& slot, Status status) {
   if (!slot.is_write() && (dropping_ || window_.held_size() + sink_.unsent() > kWaitingSizeMax))
     status = {Status::Code::kBusy, "too many replies are waiting to be read"};
-  const Duration delay = loop_.now() - slot.arrived;
-  if (status.code == Status::Code::kBusy) {
-    if (patient_) load_limit_.OnRefusal(load_);
-  } else if (slot.in_flight) {
-    load_limit_.NoteDelay(loop_.now(), delay);
-    const bool is_limited = IsLimited();
-    if (!patient_) {
-      connection_scheduler_.limit_watch().CountAnswer(loop_.now(),
-                                                      is_limited && !load_limit_.HasRoom(load_));
-    }
-    if (is_limited) load_limit_.OnAnswer(delay, slot.load, load_);
+  if (patient_ && status.code == Status::Code::kBusy) {
+    load_limit_.OnRefusal(load_);
+  } else if (patient_ && slot.in_flight) {
+    load_limit_.OnAnswer(loop_.now() - slot.arrived, slot.load, load_);
   }
   slot.failed = !status.ok();
   if (status.code == Status::Code::kUnknown) {

@@ -64,10 +64,7 @@ class Pipeline final : client::Completion {
         sink_(sink) {}
 
   // Says that all requests submitted until the next call have already arrived.
-  void BeginBatch() {
-    ++batch_;
-    if (connection_scheduler_.overload().active(loop_.now())) Limit();
-  }
+  void BeginBatch() { ++batch_; }
   // Before about so many requests.
   void Warm(size_t count) const { window_.Warm(count); }
   // Requires that a request with a plan has been described. `load` is from LoadOf().
@@ -97,12 +94,8 @@ class Pipeline final : client::Completion {
   // Whether an owner that lacks CPU may refuse the next requests.
   void SetSheddable(bool sheddable) { sheddable_ = sheddable; }
 
-  // For a while, little is kept in flight, and a request that has long waited for others gets BUSY
-  // when its turn comes.
-  void OnOverload() {
-    Limit();
-    overloaded_until_ = loop_.now() + kOverloadTime;
-  }
+  // Until then, a request that has long waited for others gets BUSY when its turn comes.
+  void OnOverload(Instant until) { overloaded_until_ = until; }
 
   // What a request would add to the load: see ConnectionScheduler.
   size_t LoadOf(const Request& request) const;
@@ -121,7 +114,7 @@ class Pipeline final : client::Completion {
     return unanswered_count_ - straggler_count_ + planless_count_ < kRequestCountMax &&
            window_.HasRoom() && scan_count_ < kScanCountMax &&
            expected_size_ + waiting_size_ + window_.large_size() < size_max && load_ < kLoadMax &&
-           (!IsLimited() || load_limit_.HasRoom(load_)) &&
+           (!patient_ || load_limit_.HasRoom(load_)) &&
            connection_scheduler_.HasRoomBeside(unanswered_count_);
   }
 
@@ -131,27 +124,12 @@ class Pipeline final : client::Completion {
   static constexpr size_t kRequestCountMax = 4096;
   static constexpr size_t kScanCountMax = 256;
   static constexpr size_t kLoadMax = 2 * kMiB;
-  static constexpr Duration kOverloadTime = 400ms;
 
   struct Follower {
     Number number = 0;
     Window::Numbers predecessors;  // Those that have not settled.
   };
 
-  bool MayLimit() const {
-    return kRivalLimits != 0 && connection_scheduler_.limit_watch().allows_limits(loop_.now());
-  }
-  void Limit() {
-    if (!MayLimit()) return;
-    if (!patient_ && loop_.now() >= limited_until_) load_limit_.StartFrom(load_);
-    limited_until_ = loop_.now() + kOverloadTime;
-  }
-  // Beside an overloaded connection the limit applies too, but not to a modest one.
-  bool IsLimited() const {
-    return patient_ || (loop_.now() < limited_until_ && MayLimit() &&
-                        (loop_.now() < overloaded_until_ ||
-                         unanswered_count_ >= ConnectionScheduler::kModestCount));
-  }
   void SubmitReply(std::unique_ptr<Request> request);
   void ExcuseStraggler();
   void Advance();
@@ -247,7 +225,6 @@ class Pipeline final : client::Completion {
   Instant last_arrival_;
   Instant answered_at_;
   Instant slow_at_;
-  Instant limited_until_;
   Instant overloaded_until_;
   Instant patient_until_;
   Instant busy_at_ = Instant::min();  // When the store last refused a write.
@@ -272,7 +249,7 @@ class Pipeline final : client::Completion {
   io::Deferred advance_{loop_, [this] { Advance(); }};
   io::Timer gather_timer_{loop_, [this] { Advance(); }};  // Armed while replies are held back.
   io::Timer advance_timer_{loop_, [this] { Advance(); }};
-  LoadLimit load_limit_;
+  LoadLimit load_limit_{loop_};
   std::vector<std::unique_ptr<Request>> given_up_;  // Retired, but known to the store.
 };
 

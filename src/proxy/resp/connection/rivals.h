@@ -10,9 +10,10 @@ inline int Rival(const char* name, int otherwise) noexcept {
   return value != nullptr ? std::atoi(value) : otherwise;
 }
 
-inline const int kRivalLimits = Rival("RIVAL_LIMITS", 0);
+inline const int kRivalStallMs = Rival("RIVAL_STALL_MS", 100);
+inline const int kRivalReadsFirst = Rival("RIVAL_READS_FIRST", 1);
 inline const int kRivalDeadlineMs = Rival("RIVAL_DEADLINE_MS", 0);
-inline const int kRivalCalmMs = Rival("RIVAL_CALM_MS", 400);
+inline const int kRivalCalmMs = Rival("RIVAL_CALM_MS", 50);
 inline const int kRivalTargetMs = Rival("RIVAL_TARGET_MS", 6);
 inline const int kRivalRelapses = Rival("RIVAL_RELAPSES", 1);
 
