@@ -1,12 +1,14 @@
 #include "proxy/resp/connection/backlog.h"
 
+#include <utility>
+
 namespace weir::resp {
 namespace {
 
 // Beyond it, input counts as having come with the last.
 constexpr size_t kArrivalCountMax = 256;
 constexpr Duration kArrivalSpacing = 1ms;
-constexpr Duration kRelapseTime = 1min;
+constexpr Duration kBlameTime = 1min;
 
 }  // namespace
 
@@ -21,31 +23,25 @@ void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
   }
 }
 
-bool Backlog::Sheds(Instant now, uint64_t end, bool excused, bool has_stalled,
-                    rpc::Overload::Kind kind) {
+void Backlog::Observe(Instant now, uint64_t end, bool excused) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
-  const Duration wait = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
-  if (kRivalDeadlineMs > 0) {
-    const bool is_late = !excused && (wait > kRivalDeadlineMs * 1ms || now < overflows_until_);
-    if (is_late) overload_.Activate(now);
-    return is_late;
-  }
-  if (has_stalled && !overloaded(now) && wait < kWaitMax && !overflows(now)) excused = true;
-  const bool was_overloaded = overloaded(now);
-  overload_.Observe(now, excused                  ? 0ns
-                         : now < overflows_until_ ? 1h
-                         : now < flows_until_     ? wait
-                                                  : 0ns);
-  if (!was_overloaded && overloaded(now)) of_lane_.Activate(now);
-  if (kRivalRelapses != 0 && !excused && now < std::min(relapses_until_, flows_until_) &&
-      of_lane_.active(now))
-    overload_.Activate(now);
-  if (!overloaded(now)) return false;
-  relapses_until_ = now + kRelapseTime;
+  wait_ = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
+  const Duration wait = overflows(now) ? 1h : now < flows_until_ ? wait_ : 0ns;
+  const bool has_stalled =
+      std::exchange(stall_count_, lane_.stall_count) != lane_.stall_count && kRivalStallMs > 0;
+  standing_.Observe(now, excused || (has_stalled && wait < kWaitMax) ? 0ns : wait);
+  if (kRivalDeadlineMs > 0 ? excused || wait < kRivalDeadlineMs * 1ms : !standing_.active(now))
+    return;
+  lane_.overload.Activate(now);
+  blamed_until_ = now + kBlameTime;
+}
+
+bool Backlog::Sheds(Instant now, rpc::Overload::Kind kind) {
+  if (kRivalDeadlineMs > 0) return overflows(now) || wait_ > kRivalDeadlineMs * 1ms;
+  // It fades the counts.
+  lane_.overload.Observe(now, 0ns);
   // Refusing more also works off the part that is still at the client.
-  const bool sheds = overload_.Sheds(now, now < overflows_until_ ? 2 * wait : wait, kind);
-  of_lane_.Count(now, sheds);
-  return sheds;
+  return lane_.overload.Sheds(now, overflows(now) ? 2 * wait_ : wait_, kind);
 }
 
 }  // namespace weir::resp

@@ -12,8 +12,9 @@ inline constexpr std::string_view kTooFast =
     "BUSY commands arrive faster than they are served; a bulk load sends CLIENT BULK ON first";
 
 // Times the input that waits on one connection, and says when its client asks for more than it can
-// get: see rpc::Overload. That takes half a second to find, so a connection that has been
-// overloaded stays so for as long as its lane's others keep being refused.
+// get. Commands are refused only from a queue that stands although the lane is running, by the rule
+// of rpc::Overload, and only for as long as the lane finds some to refuse all the time. So it never
+// sleeps for long while it refuses. See journal/one-rule-for-the-port.md.
 class Backlog {
  public:
   // A client that has sent nothing for so long has sent a batch, and waits for it.
@@ -21,21 +22,31 @@ class Backlog {
   // No stall excuses a longer wait.
   static constexpr Duration kWaitMax = 1s;
 
-  // It is shared by the lane's connections.
-  explicit Backlog(rpc::Overload& of_lane) : of_lane_(of_lane) {}
+  // What a lane's connections share.
+  struct Lane {
+    // A low target, because a refusal must also wait for the replies ahead of it.
+    rpc::Overload overload{{.target = kRivalTargetMs * 1ms, .calm = kRivalCalmMs * 1ms}};
+    uint64_t stall_count = 0;
+  };
+
+  explicit Backlog(Lane& lane) : lane_(lane) {}
 
   // The input up to that offset has arrived, that long ago. Only for input that must wait.
   void OnQueued(uint64_t end, Instant now, Duration age);
   // No more input is taken in, so the backlog reaches into the client, and its length is unknown.
   void OnOverflow(Instant now) { overflows_until_ = now + kPause; }
 
-  // For each command, as its turn comes. It ends at that offset. Returns whether the overload calls
-  // for its refusal. An `excused` command counts against there being one.
-  bool Sheds(Instant now, uint64_t end, bool excused, bool has_stalled, rpc::Overload::Kind kind);
+  // For each command, as its turn comes. It ends at that offset. One that is `excused` counts
+  // against there being an overload.
+  void Observe(Instant now, uint64_t end, bool excused);
+  // An overload takes half a second to find. So a connection whose queue has lately stood shares in
+  // its lane's at once.
+  bool overloaded(Instant now) const { return now < blamed_until_ && lane_.overload.active(now); }
+  // Whether to refuse the last command that was observed. Requires overloaded().
+  bool Sheds(Instant now, rpc::Overload::Kind kind);
   // For a command that was refused later on.
-  void CountRefusal(Instant now) { overload_.Count(now, /*refused=*/true); }
+  void CountRefusal(Instant now) { lane_.overload.Count(now, /*refused=*/true); }
   bool overflows(Instant now) const { return now < overflows_until_; }
-  bool overloaded(Instant now) const { return overload_.active(now); }
 
  private:
   struct Arrival {
@@ -43,14 +54,14 @@ class Backlog {
     Instant time;
   };
 
-  rpc::Overload& of_lane_;
-  Instant relapses_until_;
+  Lane& lane_;
+  uint64_t stall_count_ = 0;  // As last seen.
   Fifo<Arrival> arrivals_;
+  Duration wait_{};  // Of the last command.
   Instant flows_until_;
   Instant overflows_until_;
-  // A low target, because a refusal must also wait for the replies ahead of it.
-  rpc::Overload overload_{
-      {.tolerated = 50ms, .target = kRivalTargetMs * 1ms, .calm = kRivalCalmMs * 1ms}};
+  rpc::Overload standing_;  // It only observes.
+  Instant blamed_until_;
 };
 
 }  // namespace weir::resp

@@ -253,13 +253,10 @@ bool Connection::ShedsNext() {
   const bool is_pressing = unparsed_size + pipeline_.size() * size >= kModestCount * size &&
                            (now < received_at_ + Backlog::kPause || backlog_.overflows(now));
   pipeline_.SetSheddable(is_pressing && reads && !IsBulk());
-  const bool excused = unparsed_size < kModestCount * size || !reads;
-  const bool sheds =
-      backlog_.Sheds(now, next_end_, excused, shared_.connection_scheduler.has_just_stalled(),
-                     writes ? kWrite : kRead);
+  backlog_.Observe(now, next_end_, unparsed_size < kModestCount * size || !reads || IsBulk());
   if (!backlog_.overloaded(now) || IsBulk()) return false;
   pipeline_.OnOverload(now + kRivalCalmMs * 1ms);
-  return sheds;
+  return backlog_.Sheds(now, writes ? kWrite : kRead);
 }
 
 // A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses

@@ -132,7 +132,7 @@ class Connection final : io::Stream::Receiver,
   uint64_t next_end_ = 0;
   size_t whole_read_count_ = 0;  // In a row, that ended with a command and were parsed at once.
   InputFence fence_;
-  Backlog backlog_{shared_.connection_scheduler.overload()};
+  Backlog backlog_{shared_.connection_scheduler.backlogs()};
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
   Instant received_at_;

@@ -21,7 +21,7 @@ constexpr size_t kGrantSize = 128 * kKiB;
 // The load may be stuck on a range that is away. That must not stop work on the others.
 constexpr Duration kStandstillMax = 10ms;
 
-// Rounds are closer together than this while commands wait for them.
+// The turns of a lane that has work are closer together than this.
 constexpr Duration kStallMin = 30ms;
 
 constexpr size_t kUnknownValueSize = 256 * kKiB;
@@ -124,7 +124,7 @@ Instant ConnectionScheduler::StandstillEnd() const {
 void ConnectionScheduler::BeginRound() {
   // Replies leave in order, so all wait for the slowest, which takes about ten turns of lanes.
   loop_.HalveSpacing();
-  if (loop_.now() > round_ + kStallMin) stalled_at_ = loop_.now();
+  if (loop_.now() > loop_.previous_turn() + kStallMin) ++backlogs_.stall_count;
   round_ = loop_.now();
   effort_ = 0;
 }

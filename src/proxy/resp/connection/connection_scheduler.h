@@ -4,7 +4,7 @@
 
 #include "common/io/loop/loop.h"
 #include "common/rpc/overload.h"
-#include "proxy/resp/connection/rivals.h"
+#include "proxy/resp/connection/backlog.h"
 
 namespace weir::resp {
 
@@ -94,10 +94,7 @@ class ConnectionScheduler {
     return granted_ > 0 && reads_overload_.Refuses(loop_.now(), wait, rpc::Overload::Kind::kRead);
   }
 
-  // Active while the lane's connections are being refused: see Backlog.
-  rpc::Overload& overload() { return overload_; }
-  // Whether the lane, or the whole machine, has just stood still.
-  bool has_just_stalled() const { return loop_.now() < stalled_at_ + kRivalStallMs * 1ms; }
+  Backlog::Lane& backlogs() { return backlogs_; }
 
   // For a connection that has so many commands unanswered. If not, their answers will call it.
   bool HasRoomBeside(size_t own_count) const {
@@ -138,12 +135,11 @@ class ConnectionScheduler {
   std::list<Member*> awaiting_turn_;
   std::list<Member*> awaiting_room_;
   Instant round_;
-  Instant stalled_at_ = Instant::min();
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
   size_t first_value_size_ = 0;
   Instant first_value_expiry_;
-  rpc::Overload overload_{{.calm = kRivalCalmMs * 1ms}};
+  Backlog::Lane backlogs_;
   // Only large reads wait for room, and their clients expect them to take a while.
   rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "common/io/loop/loop.h"
@@ -8,11 +9,11 @@
 namespace weir::resp {
 
 // How much a bulk load may have in flight: what its best recent rate delivers in a little more than
-// its quickest recent answer took. More would only make others wait behind it.
+// its least recent delay. More would only make others wait behind it.
 //
-// Slow answers lower neither of the two, so a way whose delay wanders does not wear the limit down.
-// And so that the quickest answer has stood in no queue of their making, all loads hold back for a
-// moment at the start of each period, which follows the wall clock.
+// Slow spells change neither of the two, so a way whose delay wanders does not wear the limit down.
+// And so that the least delay includes no queue of their making, all loads hold back for a moment
+// at the start of each period, which follows the wall clock.
 class LoadLimit {
  public:
   explicit LoadLimit(const io::Loop& loop) : loop_(loop) {}
@@ -20,13 +21,13 @@ class LoadLimit {
   bool HasRoom(size_t load) const { return load < (loop_.now() < pause_end_ ? kSizeMin : size_); }
 
   // For a command that was that part of the load.
-  void OnAnswer(Duration delay, size_t part, size_t load) {
-    if (loop_.now() >= period_end_) EndPeriod();
-    period_.quickest = std::min(period_.quickest, delay);
-    if (round_.answered == 0) round_.load = load;
-    round_.answered += part;
+  void OnAnswer(Duration delay, size_t part) {
+    const Duration length = loop_.now() - round_.start;
+    if (length >= std::max(horizon_, delay)) EndRound(length);
+    round_.size += part;
     round_.delay_sum += static_cast<double>(part) * Seconds(delay);
-    if (round_.answered >= std::max<size_t>(round_.load, 1)) EndRound();
+    if (loop_.now() < round_.start + kQueueTime && delay < horizon_)
+      size_ = std::max(size_, round_.size);
   }
   // The store is full or away, and a long load should not take hours to hear that.
   void OnRefusal(size_t load) { size_ = std::max(size_, kRefusalGrowth * load); }
@@ -42,39 +43,41 @@ class LoadLimit {
   static constexpr Duration kRoundTripMax = 200ms;  // No network is slower.
 
   struct Best {
-    Duration quickest = kRoundTripMax;
+    double delay = Seconds(kRoundTripMax);
     double rate = 0;  // Bytes a second.
   };
-  // The answers for as much as was in flight at the first of them.
+  // Answers. It lasts for a round trip and for the horizon, at least.
   struct Round {
-    size_t load = 0;
-    size_t answered = 0;
-    double delay_sum = 0;  // In seconds, for each byte.
+    Instant start;
+    size_t size = 0;
+    double delay_sum = 0;  // For each byte.
   };
 
   static double Seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-  Duration quickest() const { return std::min(period_.quickest, before_.quickest); }
-  Duration horizon() const { return quickest() * 5 / 4 + kQueueTime; }
+  static Duration DurationOf(double seconds) { return Duration(std::llround(seconds * 1e9)); }
 
-  void EndPeriod() {
-    pause_end_ = period_end_ + horizon();
-    period_end_ = loop_.now() + kPeriod - Duration(loop_.WallTime()) % kPeriod;
-    before_ = std::exchange(period_, {});
-  }
-
-  void EndRound() {
-    const auto [load, answered, delay_sum] = std::exchange(round_, {});
-    const double delay = std::max(delay_sum / static_cast<double>(answered), 1e-6);
-    const double rate = static_cast<double>(load) / delay;
-    period_.rate = std::max(period_.rate, rate);
-    double size = std::max(period_.rate, before_.rate) * Seconds(horizon());
-    const double delay_max = Seconds(quickest() + kQueueTimeMax);
-    if (delay > delay_max) size = std::min(size, rate * Seconds(kQueueTimeMax));
+  void EndRound(Duration length) {
+    const Round round = std::exchange(round_, {.start = loop_.now()});
+    if (round.size == 0) return;
+    const double delay = round.delay_sum / static_cast<double>(round.size);
+    if (loop_.now() >= period_end_) {
+      pause_end_ = period_end_ + DurationOf(std::min(delay, Seconds(kQueueTimeMax))) + 3 * horizon_;
+      period_end_ = loop_.now() + kPeriod - Duration(loop_.WallTime()) % kPeriod;
+      before_ = std::exchange(period_, {});
+    }
+    period_.delay = std::min(period_.delay, delay);
+    period_.rate = std::max(period_.rate, static_cast<double>(round.size) / Seconds(length));
+    const double least_delay = std::min(period_.delay, before_.delay);
+    horizon_ = DurationOf(least_delay) * 5 / 4 + kQueueTime;
+    double size = std::max(period_.rate, before_.rate) * Seconds(horizon_);
+    if (delay > least_delay + Seconds(kQueueTimeMax))
+      size = std::min(size, static_cast<double>(round.size) * Seconds(kQueueTimeMax) / delay);
     size_ = std::max(static_cast<size_t>(size), kSizeMin);
   }
 
   const io::Loop& loop_;
   size_t size_ = kFirstSize;
+  Duration horizon_ = kQueueTime;
   Instant period_end_ = Instant::min();
   Instant pause_end_ = Instant::min();
   Best period_;

@@ -593,7 +593,7 @@ Status Pipeline::BeginAnswer(Slot& slot, Status status) {
   if (patient_ && status.code == Status::Code::kBusy) {
     load_limit_.OnRefusal(load_);
   } else if (patient_ && slot.in_flight) {
-    load_limit_.OnAnswer(loop_.now() - slot.arrived, slot.load, load_);
+    load_limit_.OnAnswer(loop_.now() - slot.arrived, slot.load);
   }
   slot.failed = !status.ok();
   if (status.code == Status::Code::kUnknown) {

@@ -15,6 +15,5 @@ inline const int kRivalReadsFirst = Rival("RIVAL_READS_FIRST", 1);
 inline const int kRivalDeadlineMs = Rival("RIVAL_DEADLINE_MS", 0);
 inline const int kRivalCalmMs = Rival("RIVAL_CALM_MS", 50);
 inline const int kRivalTargetMs = Rival("RIVAL_TARGET_MS", 6);
-inline const int kRivalRelapses = Rival("RIVAL_RELAPSES", 1);
 
 }  // namespace weir::resp
