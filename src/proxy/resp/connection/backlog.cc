@@ -14,7 +14,7 @@ constexpr Duration kBlameTime = 1min;
 
 void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
   const Instant arrived = now - age;
-  flows_until_ = now + kPause;
+  last_arrival_ = arrived;
   if (!arrivals_.empty() &&
       (arrivals_.size() == kArrivalCountMax || arrived < arrivals_.back().time + kArrivalSpacing)) {
     arrivals_.items().back().end = end;
@@ -26,7 +26,9 @@ void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
 void Backlog::Observe(Instant now, uint64_t end, bool excused) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
   wait_ = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
-  const Duration wait = overflows(now) ? 1h : now < flows_until_ ? wait_ : 0ns;
+  // Only the time for which its client went on sending counts, so a batch is no overload.
+  const Duration span = arrivals_.empty() ? 0ns : last_arrival_ - arrivals_.front().time;
+  const Duration wait = overflows(now) ? kWaitMax : std::min(span, kWaitMax);
   const bool has_stalled =
       std::exchange(stall_count_, lane_.stall_count) != lane_.stall_count && kRivalStallMs > 0;
   standing_.Observe(now, excused || (has_stalled && wait < kWaitMax) ? 0ns : wait);

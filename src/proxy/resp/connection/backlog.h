@@ -34,7 +34,7 @@ class Backlog {
   // The input up to that offset has arrived, that long ago. Only for input that must wait.
   void OnQueued(uint64_t end, Instant now, Duration age);
   // No more input is taken in, so the backlog reaches into the client, and its length is unknown.
-  void OnOverflow(Instant now) { overflows_until_ = now + kPause; }
+  void OnOverflow(Instant now) { overlast_arrival_ = now + kPause; }
 
   // For each command, as its turn comes. It ends at that offset. One that is `excused` counts
   // against there being an overload.
@@ -46,7 +46,7 @@ class Backlog {
   bool Sheds(Instant now, rpc::Overload::Kind kind);
   // For a command that was refused later on.
   void CountRefusal(Instant now) { lane_.overload.Count(now, /*refused=*/true); }
-  bool overflows(Instant now) const { return now < overflows_until_; }
+  bool overflows(Instant now) const { return now < overlast_arrival_; }
 
  private:
   struct Arrival {
@@ -58,8 +58,8 @@ class Backlog {
   uint64_t stall_count_ = 0;  // As last seen.
   Fifo<Arrival> arrivals_;
   Duration wait_{};  // Of the last command.
-  Instant flows_until_;
-  Instant overflows_until_;
+  Instant last_arrival_;
+  Instant overlast_arrival_;
   rpc::Overload standing_;  // It only observes.
   Instant blamed_until_;
 };
