@@ -52,6 +52,11 @@ struct OverloadTest : testing::Test {
 
   ~OverloadTest() override { rig.Settle(); }
 
+  Peer& Connect() {
+    rig.server = Server::Create(rig.loop, rig.store, {.patient_parties = &parties});
+    return rig.Connect();
+  }
+
   PacedClient& Add(std::vector<std::string> commands, const std::string& greeting = "") {
     Peer& peer = rig.Connect();
     rig.Ask(peer, greeting);
@@ -94,7 +99,9 @@ struct OverloadTest : testing::Test {
     rig.store.AnswerAll();
   }
 
+  client::PatientParties parties;
   Rig rig;
+  Peer& modest = Connect();
   rpc::Overload owners_overload;
   int turns_per_ms = 8;
   std::deque<PacedClient> clients;
@@ -117,9 +124,9 @@ TEST_F(OverloadTest, WritersThatAskForItAreRefusedButNotAModestClientBesideThem)
   Add({kSet}, "CLIENT BULK OFF\n");
   Run(1500ms, kCapacity);
   for (int i = 0; i < 10; ++i) {
-    rig.peer.unsent.Append("SET modest v\n");
+    modest.unsent.Append("SET modest v\n");
     Run(50ms, kCapacity);
-    EXPECT_EQ(std::exchange(rig.peer.received, ""), "+OK\r\n");
+    EXPECT_EQ(std::exchange(modest.received, ""), "+OK\r\n");
     for (const PacedClient& client : clients) EXPECT_LE(client.tally.worst, 50ms);
   }
 }
@@ -169,9 +176,9 @@ TEST_F(OverloadTest, SeveralWritersAreHeldBackButNotAModestClientBesideThem) {
   Add(with_a_check);
   Run(1s, kCapacity);
   for (const PacedClient& client : clients) EXPECT_EQ(client.tally.refused, 0);
-  rig.peer.unsent.Append("SET modest v\n");
+  modest.unsent.Append("SET modest v\n");
   Run(50ms, kCapacity);
-  EXPECT_EQ(rig.peer.received, "+OK\r\n");
+  EXPECT_EQ(modest.received, "+OK\r\n");
 }
 
 TEST_F(OverloadTest, LoadsThatSaySoAreHeldBack) {

@@ -256,7 +256,10 @@ bool Connection::ShedsNext() {
   backlog_.Observe(now, next_end_, unparsed_size < kModestCount * size || !reads || IsBulk());
   if (!backlog_.overloaded(now) || IsBulk()) return false;
   pipeline_.OnOverload(now + kRivalCalmMs * 1ms);
-  return backlog_.Sheds(now, writes ? kWrite : kRead);
+  const bool must_serve = refusal_run_ >= kRivalRun && shared_.loop.behind_for() > kBehindMin;
+  const bool sheds = !must_serve && backlog_.Sheds(now, writes ? kWrite : kRead);
+  refusal_run_ = sheds ? refusal_run_ + 1 : 0;
+  return sheds;
 }
 
 // A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses

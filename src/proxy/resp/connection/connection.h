@@ -133,6 +133,7 @@ class Connection final : io::Stream::Receiver,
   size_t whole_read_count_ = 0;  // In a row, that ended with a command and were parsed at once.
   InputFence fence_;
   Backlog backlog_{shared_.connection_scheduler.backlogs()};
+  int refusal_run_ = 0;
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
   Instant received_at_;

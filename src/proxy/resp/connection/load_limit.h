@@ -71,7 +71,7 @@ class LoadLimit {
     horizon_ = DurationOf(least_delay) * 5 / 4 + kQueueTime;
     double size = std::max(period_.rate, before_.rate) * Seconds(horizon_);
     if (delay > least_delay + Seconds(kQueueTimeMax))
-      size = std::min(size, static_cast<double>(round.size) * Seconds(kQueueTimeMax) / delay);
+      size = std::min(size, static_cast<double>(round.size) * Seconds(horizon_) / delay);
     size_ = std::max(static_cast<size_t>(size), kSizeMin);
   }
 

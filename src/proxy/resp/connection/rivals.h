@@ -14,6 +14,7 @@ inline const int kRivalStallMs = Rival("RIVAL_STALL_MS", 100);
 inline const int kRivalReadsFirst = Rival("RIVAL_READS_FIRST", 1);
 inline const int kRivalDeadlineMs = Rival("RIVAL_DEADLINE_MS", 0);
 inline const int kRivalCalmMs = Rival("RIVAL_CALM_MS", 50);
+inline const int kRivalRun = Rival("RIVAL_RUN", 3);
 inline const int kRivalTargetMs = Rival("RIVAL_TARGET_MS", 6);
 
 }  // namespace weir::resp
