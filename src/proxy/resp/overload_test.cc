@@ -49,6 +49,7 @@ const std::string kGet = "GET absent{}\n";
 
 struct OverloadTest : testing::Test {
   static constexpr size_t kCapacity = 100;  // Commands in a millisecond.
+  static constexpr size_t kWindowCount = 4096;
 
   ~OverloadTest() override { rig.Settle(); }
 
@@ -76,6 +77,18 @@ struct OverloadTest : testing::Test {
       for (PacedClient& client : clients) client.Read(rig.loop.now());
       rig.store.data.clear();
     }
+  }
+
+  // The lane stands still for so long, again and again, and the clients go on.
+  size_t CountRefusalsAmidStalls(Duration stall, Duration gap, int stall_count, size_t pace) {
+    size_t refused = 0;
+    for (; stall_count > 0; --stall_count) {
+      for (PacedClient& client : clients) client.Send(rig.loop.now(), stall / 1ms * pace);
+      rig.Turn(stall);
+      Run(gap, pace);
+      for (const PacedClient& client : clients) refused += client.tally.refused;
+    }
+    return refused;
   }
 
   // The store has no limit. Each of the round trips, in milliseconds, lasts for 100 ms in turn.
@@ -112,7 +125,8 @@ TEST_F(OverloadTest, TheExcessIsRefusedPromptlyAndServiceReturnsAtOnce) {
   Run(1500ms, 2 * kCapacity);
   Run(500ms, 2 * kCapacity);
   EXPECT_GE(client.tally.served, 500 * kCapacity * 9 / 10);
-  EXPECT_LE(client.tally.worst, 50ms);
+  // A refusal waits behind a full window, which is too little to overload this store.
+  EXPECT_LE(client.tally.worst / 1ms, kWindowCount / kCapacity + 15);
   Run(100ms, kCapacity / 2);
   Run(500ms, kCapacity / 2);
   EXPECT_EQ(client.tally.refused, 0);
@@ -205,6 +219,54 @@ TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
   EXPECT_LT(client.due.size(), 2 * kCapacity);
 }
 
+TEST_F(OverloadTest, NorIsThatOfSeveralStallsInARow) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(100ms, kCapacity / 2);
+  EXPECT_EQ(CountRefusalsAmidStalls(200ms, 50ms, 6, kCapacity / 2), 0);
+  Run(1500ms, kCapacity / 2);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LT(client.due.size(), 2 * kCapacity);
+}
+
+TEST_F(OverloadTest, NoStallExcusesAWaitOfSeconds) {
+  Add({kSet, kGet});
+  EXPECT_GT(CountRefusalsAmidStalls(200ms, 50ms, 20, kCapacity / 2), 0);
+}
+
+TEST_F(OverloadTest, StallsDoNotKeepAnOverloadGoing) {
+  Add({kSet, kGet});
+  Run(1500ms, 2 * kCapacity);
+  CountRefusalsAmidStalls(100ms, 200ms, 2, kCapacity / 2);
+  EXPECT_EQ(CountRefusalsAmidStalls(100ms, 200ms, 4, kCapacity / 2), 0);
+}
+
+TEST_F(OverloadTest, ALoadKeepsItsRateOnAWayWhoseDelayWanders) {
+  constexpr size_t kRate = kWindowCount / 50;  // In a millisecond.
+  const std::vector<size_t> round_trips = {10, 60, 90, 40};
+  PacedClient& client = Add({kSet});
+  RunAtDistance(client, 1s, 2 * kRate, round_trips);
+  RunAtDistance(client, 5s, 2 * kRate, round_trips);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_GE(client.tally.served, 5000 * kRate * 8 / 10);
+}
+
+TEST_F(OverloadTest, LoadsDoNotComeToTakeTheirOwnQueueForTheWay) {
+  for (int i = 0; i < 3; ++i) Add({kSet});
+  Run(9s, kCapacity / 10, kCapacity / 5);
+  modest.unsent.Append("SET modest v\n");
+  Run(30ms, kCapacity / 10, kCapacity / 5);
+  EXPECT_EQ(modest.received, "+OK\r\n");
+}
+
+TEST_F(OverloadTest, ALaneThatIsBehindServesSomeHoweverManyItMustRefuse) {
+  turns_per_ms = 1;
+  PacedClient& client = Add({kSet, kGet});
+  Run(2s, 5 * kCapacity, /*capacity=*/1000);
+  Run(200ms, 5 * kCapacity, /*capacity=*/1000);
+  EXPECT_GT(client.tally.refused, 0);
+  EXPECT_GE(client.tally.served, client.tally.refused / 4);
+}
+
 TEST_F(OverloadTest, AStoreThatHasBecomeSlowerCarriesAsMuchAsBefore) {
   PacedClient& client = Add({kSet, kGet});
   RunAtDistance(client, 100ms, kCapacity, {1});
@@ -217,7 +279,6 @@ TEST_F(OverloadTest, AStoreThatHasBecomeSlowerCarriesAsMuchAsBefore) {
 }
 
 TEST_F(OverloadTest, TheRateStaysLevelOnAWayWhoseDelayKeepsChanging) {
-  constexpr size_t kWindowCount = 4096;
   constexpr size_t kMeanMs = 140;
   constexpr size_t kRate = kWindowCount / kMeanMs;  // In a millisecond.
   const std::vector<size_t> round_trips = {kMeanMs - 20, kMeanMs, kMeanMs + 20, kMeanMs};
@@ -284,6 +345,13 @@ TEST_F(OverloadTest, CommandsThatWaitForEachOtherAreRefusedToo) {
   Run(200ms, 10);
   EXPECT_GT(client.tally.served, 100);
   EXPECT_LE(client.tally.worst, 50ms);
+}
+
+TEST_F(OverloadTest, AChainThatFitsInTheWindowDoesNotFallBehindWithoutEnd) {
+  PacedClient& client = Add({"SET p {}\n", "EXISTS p {}\n"});
+  RunAtDistance(client, 3s, 1, {20});
+  EXPECT_GT(client.tally.refused, 0);
+  EXPECT_LE(client.tally.worst / 1ms, 1100);
 }
 
 TEST_F(OverloadTest, TheScansOfClientsThatHaveLeftDoNotPileUp) {

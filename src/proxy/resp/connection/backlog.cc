@@ -9,12 +9,15 @@ namespace {
 constexpr size_t kArrivalCountMax = 256;
 constexpr Duration kArrivalSpacing = 1ms;
 constexpr Duration kBlameTime = 1min;
+// Enough to be rid of a long backlog at once.
+constexpr size_t kExcessCountMax = 1 << 18;
 
 }  // namespace
 
 void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
   const Instant arrived = now - age;
-  last_arrival_ = arrived;
+  last_arrival_ = std::max(last_arrival_, arrived);
+  if (!arrivals_.empty() && end <= arrivals_.back().end) return;
   if (!arrivals_.empty() &&
       (arrivals_.size() == kArrivalCountMax || arrived < arrivals_.back().time + kArrivalSpacing)) {
     arrivals_.items().back().end = end;
@@ -38,12 +41,17 @@ void Backlog::Observe(Instant now, uint64_t end, bool excused) {
   blamed_until_ = now + kBlameTime;
 }
 
-bool Backlog::Sheds(Instant now, rpc::Overload::Kind kind) {
+bool Backlog::Sheds(Instant now, rpc::Overload::Kind kind, bool lane_is_behind) {
   if (kRivalDeadlineMs > 0) return overflows(now) || wait_ > kRivalDeadlineMs * 1ms;
   // It fades the counts.
   lane_.overload.Observe(now, 0ns);
+  if (!lane_is_behind) lane_.excess_count = 0;
   // Refusing more also works off the part that is still at the client.
-  return lane_.overload.Sheds(now, overflows(now) ? 2 * wait_ : wait_, kind);
+  const bool sheds = lane_.excess_count < kExcessCountMax &&
+                     lane_.overload.Sheds(now, overflows(now) ? 2 * wait_ : wait_, kind);
+  sheds ? ++lane_.excess_count
+        : lane_.excess_count -= std::min<size_t>(lane_.excess_count, kRivalRun);
+  return sheds;
 }
 
 }  // namespace weir::resp

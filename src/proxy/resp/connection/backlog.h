@@ -27,6 +27,8 @@ class Backlog {
     // A low target, because a refusal must also wait for the replies ahead of it.
     rpc::Overload overload{{.target = kRivalTargetMs * 1ms, .calm = kRivalCalmMs * 1ms}};
     uint64_t stall_count = 0;
+    // Refusals beyond their share. They take time too, and must not take all of it.
+    size_t excess_count = 0;
   };
 
   explicit Backlog(Lane& lane) : lane_(lane) {}
@@ -43,12 +45,15 @@ class Backlog {
   // its lane's at once.
   bool overloaded(Instant now) const { return now < blamed_until_ && lane_.overload.active(now); }
   // Whether to refuse the last command that was observed. Requires overloaded().
-  bool Sheds(Instant now, rpc::Overload::Kind kind);
+  bool Sheds(Instant now, rpc::Overload::Kind kind, bool lane_is_behind);
   // For a command that was refused later on.
   void CountRefusal(Instant now) { lane_.overload.Count(now, /*refused=*/true); }
+  bool is_long() const { return wait_ > kWaitTolerated; }
   bool overflows(Instant now) const { return now < overlast_arrival_; }
 
  private:
+  static constexpr Duration kWaitTolerated = rpc::Overload::Waits().tolerated;
+
   struct Arrival {
     uint64_t end = 0;
     Instant time;

@@ -28,7 +28,7 @@ constexpr size_t kReadAheadSize = 16 * kKiB;
 constexpr size_t kTimedInputSize = 4 * kMiB;
 // The part of the lane's memory that all such input may take.
 constexpr size_t kTimedInputDivisor = 8;
-// A lane that has left input over for so long queues all long input before it serves any.
+// A lane that has left input over in every turn for so long is behind.
 constexpr Duration kBehindMin = 10ms;
 constexpr size_t kUnreadSize = 512 * kKiB;
 // A hang-up cannot be told from a half-close, after which the client still wants its replies.
@@ -139,7 +139,7 @@ size_t Connection::OnData(std::string_view bytes) {
   if (wait_ == Wait::kInput && input_.empty() && pipeline_.empty()) burst_ = {};
   // Or a lane that is behind would read only as much as it serves, and never see its backlog.
   if (kRivalReadsFirst != 0 && wait_ == Wait::kInput && bytes.size() >= kReadAheadSize &&
-      shared_.loop.behind_for() > kBehindMin) {
+      IsLaneBehind()) {
     wait_ = Wait::kTurn;
     shared_.connection_scheduler.Call(*this);
   }
@@ -161,6 +161,11 @@ size_t Connection::OnData(std::string_view bytes) {
 
 void Connection::OnCalled() {
   if (session_.quitting) return;
+  // A lane that is behind may not get to a socket for long.
+  if (backlog_.is_long() && IsLaneBehind() && !IsBulk()) {
+    arrived_size_ = received_size_ + stream_->Acknowledge().unread;
+    if (arrived_size_ > received_size_) backlog_.OnQueued(arrived_size_, shared_.loop.now(), 0ns);
+  }
   ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
   for (bool more = true; more;) {
     std::string_view input = input_.front();
@@ -247,7 +252,7 @@ bool Connection::ShedsNext() {
   burst_.Add(writes);
   if (!burst_.is_long() && burst_.Measure(pipeline_.size() + 1, size, 0)) ReviewPatience();
   constexpr size_t kModestCount = ConnectionScheduler::kModestCount;
-  const size_t unparsed_size = received_size_ - parsed_size_;
+  const size_t unparsed_size = std::max(received_size_, arrived_size_) - parsed_size_;
   // A client that does not read its replies has no use for a prompt refusal.
   const bool reads = unsent() <= kUnreadSize;
   const bool is_pressing = unparsed_size + pipeline_.size() * size >= kModestCount * size &&
@@ -256,15 +261,14 @@ bool Connection::ShedsNext() {
   backlog_.Observe(now, next_end_, unparsed_size < kModestCount * size || !reads || IsBulk());
   if (!backlog_.overloaded(now) || IsBulk()) return false;
   pipeline_.OnOverload(now + kRivalCalmMs * 1ms);
-  const bool must_serve = refusal_run_ >= kRivalRun && shared_.loop.behind_for() > kBehindMin;
-  const bool sheds = !must_serve && backlog_.Sheds(now, writes ? kWrite : kRead);
-  refusal_run_ = sheds ? refusal_run_ + 1 : 0;
-  return sheds;
+  return backlog_.Sheds(now, writes ? kWrite : kRead, IsLaneBehind());
 }
 
 // A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses
 // its data, while holding back the second costs only its time.
 bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
+
+bool Connection::IsLaneBehind() const { return shared_.loop.behind_for() > kBehindMin; }
 
 void Connection::ReviewPatience() {
   pipeline_.SetPatient(session_.bulk == true || (burst_.is_long() && IsBulk()));

@@ -86,6 +86,7 @@ class Connection final : io::Stream::Receiver,
   bool Parse(std::string_view& input);
   bool ShedsNext();
   bool IsBulk() const;
+  bool IsLaneBehind() const;
   void ReviewPatience();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit, size_t load);
@@ -130,10 +131,10 @@ class Connection final : io::Stream::Receiver,
   uint64_t parsed_size_ = 0;
   uint64_t next_start_ = 0;
   uint64_t next_end_ = 0;
+  uint64_t arrived_size_ = 0;    // With unread input, when the kernel was last asked.
   size_t whole_read_count_ = 0;  // In a row, that ended with a command and were parsed at once.
   InputFence fence_;
   Backlog backlog_{shared_.connection_scheduler.backlogs()};
-  int refusal_run_ = 0;
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
   Instant received_at_;
