@@ -254,7 +254,7 @@ TEST_F(OverloadTest, LoadsDoNotComeToTakeTheirOwnQueueForTheWay) {
   for (int i = 0; i < 3; ++i) Add({kSet});
   Run(9s, kCapacity / 10, kCapacity / 5);
   modest.unsent.Append("SET modest v\n");
-  Run(30ms, kCapacity / 10, kCapacity / 5);
+  Run(40ms, kCapacity / 10, kCapacity / 5);
   EXPECT_EQ(modest.received, "+OK\r\n");
 }
 

@@ -203,8 +203,11 @@ Connection::Wait Connection::BeginCommands(std::string_view& input,
       const size_t size = size_before - input.size();
       // Input that has waited is out of the cache.
       if (input.size() > kPrefetchDistance) PrefetchHead(input.substr(0, size), kPrefetchDistance);
-      visit.CountCommand(size, /*is_light=*/!next_ || next_->is_simple());
-      if (!next_) continue;
+      if (!next_) {
+        visit.CountRefusal(size);
+        continue;
+      }
+      visit.CountCommand(size, next_->is_simple());
       if (next_->is_long()) visit.CountLongStep();
     }
     const bool is_long = next_->is_long();

@@ -60,9 +60,12 @@ class ConnectionScheduler {
       return load <= kSmallLoad || AdmitsLarge(own_load, load);
     }
 
-    // A light one is a simple command, or was refused as soon as it was parsed.
-    void CountCommand(size_t size, bool is_light) {
-      Spend((is_light ? 1 : kCommandEffort) + size / kBytesPerEffort);
+    void CountCommand(size_t size, bool is_simple) {
+      Spend((is_simple ? 1 : kCommandEffort) + size / kBytesPerEffort);
+    }
+    // It counts for less, or a connection that is behind would stay so, and have all the refusals.
+    void CountRefusal(size_t size) {
+      Spend((++refusal_count_ % kRefusalsPerEffort == 0 ? 1 : 0) + size / kBytesPerEffort);
     }
     // For milliseconds of work on one command. The loop's timers run before the next such step, or
     // a few in a row would cost the node its lease.
@@ -80,6 +83,7 @@ class ConnectionScheduler {
     Member& member_;
     size_t effort_ = 0;
     size_t effort_max_ = 0;
+    size_t refusal_count_ = 0;
     size_t checked_effort_ = 0;  // Up to which it has time in any case.
   };
 
@@ -120,6 +124,7 @@ class ConnectionScheduler {
   // The effort of a simple command is 1, and takes about a third of a microsecond.
   static constexpr size_t kCommandEffort = 4;
   static constexpr size_t kBytesPerEffort = 512;
+  static constexpr size_t kRefusalsPerEffort = 4;
   // So much of each connection's is not counted, or a large pool would leave no room for others.
   static constexpr size_t kLightLoad = 16 * kKiB;
 

@@ -162,6 +162,11 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
 }
 
 void Pipeline::SubmitReply(std::unique_ptr<Request> request) {
+  if (window_.empty() && request->reply.size() <= Window::kSmallReplySize) {
+    sink_.Output().Append(request->reply.view());
+    request->reply.Clear();
+    return requests_.Return(std::move(request));
+  }
   const Number number = window_.end_number();
   Window::Numbers none;
   Slot& slot = window_.Push(*request, none);
