@@ -91,6 +91,18 @@ struct OverloadTest : testing::Test {
     return refused;
   }
 
+  // The lane is the limit. The client sends so many commands in each of its turns.
+  void RunSlowTurns(PacedClient& client, int turn_count, size_t pace) {
+    client.tally = {};
+    for (; turn_count > 0; --turn_count) {
+      client.Send(rig.loop.now(), pace);
+      rig.Turn(10ms);
+      rig.store.AnswerAll();
+      client.Read(rig.loop.now());
+      rig.store.data.clear();
+    }
+  }
+
   // The store has no limit. Each of the round trips, in milliseconds, lasts for 100 ms in turn.
   void RunAtDistance(PacedClient& client, Duration length, size_t pace,
                      const std::vector<size_t>& round_trips) {
@@ -259,12 +271,20 @@ TEST_F(OverloadTest, LoadsDoNotComeToTakeTheirOwnQueueForTheWay) {
 }
 
 TEST_F(OverloadTest, ALaneThatIsBehindServesSomeHoweverManyItMustRefuse) {
-  turns_per_ms = 1;
   PacedClient& client = Add({kSet, kGet});
-  Run(2s, 5 * kCapacity, /*capacity=*/1000);
-  Run(200ms, 5 * kCapacity, /*capacity=*/1000);
+  RunSlowTurns(client, 200, 6000);
+  RunSlowTurns(client, 20, 6000);
   EXPECT_GT(client.tally.refused, 0);
   EXPECT_GE(client.tally.served, client.tally.refused / 4);
+}
+
+TEST_F(OverloadTest, ALaneThatIsBehindFindsABacklogInASocketThatItDoesNotGetTo) {
+  PacedClient& client = Add({kSet, kGet});
+  client.peer.packet_size = 2 * kMiB;
+  RunSlowTurns(client, 1, 150'000);
+  client.peer.inflow.unread = kMiB;
+  RunSlowTurns(client, 100, 0);
+  EXPECT_GT(client.tally.refused, 0);
 }
 
 TEST_F(OverloadTest, AStoreThatHasBecomeSlowerCarriesAsMuchAsBefore) {

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kArrivalCountMax = 256;
 constexpr Duration kArrivalSpacing = 1ms;
 constexpr Duration kBlameTime = 1min;
+constexpr size_t kRefusalsPerServed = 3;
 // Enough to be rid of a long backlog at once.
 constexpr size_t kExcessCountMax = 1 << 18;
 
@@ -32,25 +33,22 @@ void Backlog::Observe(Instant now, uint64_t end, bool excused) {
   // Only the time for which its client went on sending counts, so a batch is no overload.
   const Duration span = arrivals_.empty() ? 0ns : last_arrival_ - arrivals_.front().time;
   const Duration wait = overflows(now) ? kWaitMax : std::min(span, kWaitMax);
-  const bool has_stalled =
-      std::exchange(stall_count_, lane_.stall_count) != lane_.stall_count && kRivalStallMs > 0;
+  const bool has_stalled = std::exchange(stall_count_, lane_.stall_count) != lane_.stall_count;
   standing_.Observe(now, excused || (has_stalled && wait < kWaitMax) ? 0ns : wait);
-  if (kRivalDeadlineMs > 0 ? excused || wait < kRivalDeadlineMs * 1ms : !standing_.active(now))
-    return;
+  if (!standing_.active(now)) return;
   lane_.overload.Activate(now);
   blamed_until_ = now + kBlameTime;
 }
 
 bool Backlog::Sheds(Instant now, rpc::Overload::Kind kind, bool lane_is_behind) {
-  if (kRivalDeadlineMs > 0) return overflows(now) || wait_ > kRivalDeadlineMs * 1ms;
   // It fades the counts.
   lane_.overload.Observe(now, 0ns);
   if (!lane_is_behind) lane_.excess_count = 0;
   // Refusing more also works off the part that is still at the client.
   const bool sheds = lane_.excess_count < kExcessCountMax &&
                      lane_.overload.Sheds(now, overflows(now) ? 2 * wait_ : wait_, kind);
-  sheds ? ++lane_.excess_count
-        : lane_.excess_count -= std::min<size_t>(lane_.excess_count, kRivalRun);
+  if (sheds) ++lane_.excess_count;
+  if (!sheds) lane_.excess_count -= std::min(lane_.excess_count, kRefusalsPerServed);
   return sheds;
 }
 

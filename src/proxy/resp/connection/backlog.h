@@ -4,7 +4,6 @@
 
 #include "common/base/fifo.h"
 #include "common/rpc/overload.h"
-#include "proxy/resp/connection/rivals.h"
 
 namespace weir::resp {
 
@@ -21,11 +20,13 @@ class Backlog {
   static constexpr Duration kPause = 100ms;
   // No stall excuses a longer wait.
   static constexpr Duration kWaitMax = 1s;
+  // An overload ends after so long without need. Or it would refuse the backlog of each stall.
+  static constexpr Duration kCalm = 50ms;
 
   // What a lane's connections share.
   struct Lane {
     // A low target, because a refusal must also wait for the replies ahead of it.
-    rpc::Overload overload{{.target = kRivalTargetMs * 1ms, .calm = kRivalCalmMs * 1ms}};
+    rpc::Overload overload{{.target = 6ms, .calm = kCalm}};
     uint64_t stall_count = 0;
     // Refusals beyond their share. They take time too, and must not take all of it.
     size_t excess_count = 0;
@@ -48,6 +49,7 @@ class Backlog {
   bool Sheds(Instant now, rpc::Overload::Kind kind, bool lane_is_behind);
   // For a command that was refused later on.
   void CountRefusal(Instant now) { lane_.overload.Count(now, /*refused=*/true); }
+  // The wait of that command.
   bool is_long() const { return wait_ > kWaitTolerated; }
   bool overflows(Instant now) const { return now < overlast_arrival_; }
 

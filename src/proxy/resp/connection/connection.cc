@@ -138,8 +138,7 @@ size_t Connection::OnData(std::string_view bytes) {
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty() && pipeline_.empty()) burst_ = {};
   // Or a lane that is behind would read only as much as it serves, and never see its backlog.
-  if (kRivalReadsFirst != 0 && wait_ == Wait::kInput && bytes.size() >= kReadAheadSize &&
-      IsLaneBehind()) {
+  if (wait_ == Wait::kInput && bytes.size() >= kReadAheadSize && IsLaneBehind()) {
     wait_ = Wait::kTurn;
     shared_.connection_scheduler.Call(*this);
   }
@@ -263,7 +262,7 @@ bool Connection::ShedsNext() {
   pipeline_.SetSheddable(is_pressing && reads && !IsBulk());
   backlog_.Observe(now, next_end_, unparsed_size < kModestCount * size || !reads || IsBulk());
   if (!backlog_.overloaded(now) || IsBulk()) return false;
-  pipeline_.OnOverload(now + kRivalCalmMs * 1ms);
+  pipeline_.OnOverload(now + Backlog::kCalm);
   return backlog_.Sheds(now, writes ? kWrite : kRead, IsLaneBehind());
 }
 
