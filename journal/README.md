@@ -128,6 +128,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [A port that misses some copies](missed-copies.md)
 - [A Redis connection's window](redis-window.md)
 - [What limits the Redis peak](redis-peak.md)
+- [One rule for a Redis port's own refusals](one-rule-for-the-port.md)
 
 ## Loops, connections and overload
 

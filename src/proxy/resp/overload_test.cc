@@ -272,14 +272,14 @@ TEST_F(OverloadTest, LoadsDoNotComeToTakeTheirOwnQueueForTheWay) {
 
 TEST_F(OverloadTest, ALaneThatIsBehindServesSomeHoweverManyItMustRefuse) {
   PacedClient& client = Add({kSet, kGet});
-  RunSlowTurns(client, 200, 6000);
-  RunSlowTurns(client, 20, 6000);
+  RunSlowTurns(client, 300, 3000);
+  RunSlowTurns(client, 20, 3000);
   EXPECT_GT(client.tally.refused, 0);
   EXPECT_GE(client.tally.served, client.tally.refused / 4);
 }
 
 TEST_F(OverloadTest, ALaneThatIsBehindFindsABacklogInASocketThatItDoesNotGetTo) {
-  PacedClient& client = Add({kSet, kGet});
+  PacedClient& client = Add({kSet}, "CLIENT BULK OFF\n");
   client.peer.packet_size = 2 * kMiB;
   RunSlowTurns(client, 1, 150'000);
   client.peer.inflow.unread = kMiB;
