@@ -3,6 +3,7 @@
 #include "client/writes/spread.h"
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/base/fetch_ahead.h"
 #include "common/base/hash.h"
 #include "common/base/kept_bytes.h"
 #include "protocol/wire/home_step.h"
@@ -349,7 +350,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
 
   void ForeseeAnswer() override {
     completion_.Foresee(tag_);
-    behind_ != nullptr ? behind_->PrefetchLinks() : writes_.chain_ends_.prefetch(chain());
+    behind_ != nullptr ? behind_->PrefetchLinks() : PrefetchKey(writes_.chain_ends_, chain());
     if (lower_ != nullptr) PrefetchLine(static_cast<void*>(&lower_->higher_));
     if (higher_ != nullptr) PrefetchLine(static_cast<void*>(&higher_->lower_));
   }
@@ -521,7 +522,7 @@ void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Com
                    uint64_t tag) {
   // Parties share a chain, as a client that gave a write up may be back as another party.
   const uint64_t group = Hash(GroupOf(steps.front().key));
-  chain_ends_.prefetch(group);
+  PrefetchKey(chain_ends_, group);
   const auto place = unresolved_.Add(*this, steps, std::move(share), to, tag);
   Write& write = unresolved_[place];
   write.place_ = place;

@@ -24,6 +24,14 @@ inline void PrefetchAhead(const void* end) {
   PrefetchForWrite(reinterpret_cast<const char*>(ahead), 1);
 }
 
+// Where the search for a key begins, in a hash table of Abseil's. At -O2, GCC drops a plain call of
+// prefetch() as having no effect.
+template <class Table, class Key>
+[[gnu::flatten]] void PrefetchKey(const Table& table, const Key& key) {
+  table.prefetch(key);
+  asm volatile("");
+}
+
 // For bytes that are read from their start, in hops.
 class ReadAhead {
  public:
