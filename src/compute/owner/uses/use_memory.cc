@@ -15,7 +15,8 @@ Instant UseMemory::LastNotBy(uint64_t hash, Sender sender, Instant since) const 
   Instant last = forgotten_.LastNotBy(sender);
   const auto search = [&](const Volume& volume) {
     if (volume.any.LastNotBy(sender) < std::max(since, last)) return;
-    if (const Use* use = volume.uses.Find(hash)) last = std::max(last, use->LastNotBy(sender));
+    if (const auto found = volume.uses.find(hash); found != volume.uses.end())
+      last = std::max(last, found->second.LastNotBy(sender));
   };
   search(open_);
   for (const Volume& volume : std::views::reverse(closed_)) {
@@ -45,9 +46,10 @@ bool UseMemory::Export(Instant since, Instant until, std::span<const Fixed64> kn
     }
     const Instant now = loop_.ExactNow();
     reply.volume = volume.id;
-    reply.keys.reserve(volume.uses.entries().size());
-    for (const auto& [hash, use] : volume.uses.entries())
-      reply.keys.push_back({hash, use.ToWire(now)});
+    reply.keys.reserve(volume.uses.size());
+    for (const auto& [hash, use] : volume.uses) reply.keys.push_back({hash, use.ToWire(now)});
+    // The table's order differs from run to run, and a simulation's bytes must not.
+    std::ranges::sort(reply.keys, {}, [](const auto& key) { return key.hash.value; });
     return true;
   }
   return false;
@@ -57,38 +59,35 @@ void UseMemory::Import(const wire::RecallUses::Reply& reply) {
   if (std::ranges::count(closed_, reply.volume.value, &Volume::id) > 0) return;
   const Instant now = loop_.ExactNow();
   Volume volume{.id = reply.volume.value, .began = Instant::min()};
-  volume.uses.Reserve(reply.keys.size());
+  volume.uses.reserve(reply.keys.size());
   for (const auto& [hash, past_use] : reply.keys) {
     const Use use = Use::FromWire(past_use, now);
     volume.any.Merge(use);
-    (volume.uses.full() ? forgotten_ : volume.uses.FindOrAdd(hash.value)).Merge(use);
+    volume.uses[hash.value].Merge(use);
   }
   Shelve(std::move(volume));
 }
 
-void UseMemory::CloseVolume() {
-  const bool is_full = open_.uses.full();
-  open_.id = loop_.Random() | 1;
-  UseTable spare = Shelve(std::exchange(open_, {}));
-  if (!is_full) return;
-  // Fresh memory would cost a page fault for every 140 keys.
-  open_.uses = std::move(spare);
-  open_.uses.Clear();
-  open_.uses.Reserve(UseTable::kCountMax);
+size_t UseMemory::SizeOf(const Volume& volume) {
+  return volume.uses.capacity() * (sizeof(uint64_t) + sizeof(Use) + 1);
 }
 
-UseTable UseMemory::Shelve(Volume volume) {
+void UseMemory::CloseVolume() {
+  const bool is_full = open_.uses.size() == kKeyCountMax;
+  open_.id = loop_.Random() | 1;
+  Shelve(std::exchange(open_, {}));
+  if (is_full) open_.uses.reserve(kKeyCountMax);
+}
+
+void UseMemory::Shelve(Volume volume) {
   const auto last_use = [](const Volume& each) { return each.any.last(); };
-  closed_size_ += volume.uses.memory_size();
+  closed_size_ += SizeOf(volume);
   const auto place = std::ranges::upper_bound(closed_, last_use(volume), {}, last_use);
   closed_.insert(place, std::move(volume));
-  UseTable spare;
   for (; closed_size_ > size_max_ || closed_.size() > kVolumeCountMax; closed_.pop_front()) {
-    closed_size_ -= closed_.front().uses.memory_size();
+    closed_size_ -= SizeOf(closed_.front());
     forgotten_.Merge(closed_.front().any);
-    spare = std::move(closed_.front().uses);
   }
-  return spare;
 }
 
 }  // namespace weir::owner

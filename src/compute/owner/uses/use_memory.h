@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <span>
 #include <vector>
 
+#include "common/base/fetch_ahead.h"
 #include "common/io/loop/loop.h"
-#include "compute/owner/uses/use_table.h"
+#include "compute/owner/uses/use.h"
 
 namespace weir::owner {
 
@@ -18,12 +21,12 @@ class UseMemory {
  public:
   UseMemory(io::Loop& loop, size_t size_max) : loop_(loop), size_max_(size_max) {}
 
-  void Prefetch(uint64_t hash) const { open_.uses.Prefetch(hash); }
+  void Prefetch(uint64_t hash) const { PrefetchKey(open_.uses, hash); }
   void Note(uint64_t hash, Instant time, Sender sender) {
-    if (open_.uses.full()) CloseVolume();
+    if (open_.uses.size() == kKeyCountMax) CloseVolume();
     open_.began = std::min(open_.began, time);
     open_.any.Note(time, sender);
-    open_.uses.FindOrAdd(hash).Note(time, sender);
+    open_.uses[hash].Note(time, sender);
   }
   // A result before `since` says only that there was no such use since.
   Instant LastNotBy(uint64_t hash, Sender sender, Instant since) const;
@@ -36,16 +39,19 @@ class UseMemory {
   void Import(const wire::RecallUses::Reply& reply);
 
  private:
+  // What a table of 65,535 places holds.
+  static constexpr size_t kKeyCountMax = 57'000;
+
   struct Volume {
     uint64_t id = 0;
     Instant began = Instant::max();  // It tells of no request that came earlier.
     Use any;
-    UseTable uses;
+    absl::flat_hash_map<uint64_t, Use> uses;
   };
 
+  static size_t SizeOf(const Volume& volume);
   void CloseVolume();
-  // Returns the table of one that it has forgotten to make room, or else a new one.
-  UseTable Shelve(Volume volume);
+  void Shelve(Volume volume);
 
   io::Loop& loop_;
   const size_t size_max_;

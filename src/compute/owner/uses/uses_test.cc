@@ -56,24 +56,6 @@ TEST(Use, ASendersOwnUsesDoNotMoveAnothersOn) {
   EXPECT_LT(use.LastNotBy(9), kStart + 20us);
 }
 
-TEST(UseTable, KeepsKeysWithOneTagApartWhileItGrowsAndOnceItIsCleared) {
-  UseTable table;
-  for (const Sender sender : {7, 9}) {
-    for (uint64_t key = 0; !table.full(); ++key) {
-      ASSERT_EQ(table.Find(key << 16), nullptr);
-      table.FindOrAdd(key << 16).Note(kStart + key * 1us, sender);
-    }
-    ASSERT_EQ(table.entries().size(), UseTable::kCountMax);
-    for (uint64_t key = 0; key < UseTable::kCountMax; ++key) {
-      const Use* use = table.Find(key << 16);
-      ASSERT_NE(use, nullptr);
-      ASSERT_EQ(use->last(), kStart + key * 1us);
-      ASSERT_EQ(use->LastNotBy(sender), Instant::min());
-    }
-    table.Clear();
-  }
-}
-
 // Two senders take turns, each on keys of its own.
 void Fill(UseMemory& memory, uint64_t count) {
   for (uint64_t key = 0; key < count; ++key) memory.Note(key, kStart + key * 1us, 1 + key % 2);
@@ -132,19 +114,6 @@ TEST(UseMemory, AnotherLaneCopiesOnlyTheVolumesThatItNeeds) {
     ASSERT_GE(std::max(next.LastNotBy(key, 3, kStart), rest.last()), kStart + key * 1us);
     ASSERT_EQ(next.LastNotBy(key, 1 + key % 2, kStart), Instant::min());
   }
-}
-
-TEST(UseMemory, MissesNoKeyOfAnImportThatIsLargerThanAVolume) {
-  constexpr uint64_t kCount = UseTable::kCountMax + 10;
-  StillLoop loop;
-  loop.BeginTurn(kStart);
-  Use use;
-  use.Note(kStart, 1);
-  wire::RecallUses::Reply reply{.volume = 5};
-  for (uint64_t key = 0; key < kCount; ++key) reply.keys.push_back({key, use.ToWire(kStart)});
-  UseMemory memory(loop, 16 * kMiB);
-  memory.Import(reply);
-  for (uint64_t key = 0; key < kCount; ++key) ASSERT_EQ(memory.LastNotBy(key, 3, kStart), kStart);
 }
 
 TEST(PastUses, NoScanIsMissedAndThoseOfOtherPrefixesDoNotCount) {
