@@ -30,8 +30,12 @@ class Flows {
 
   size_t count() const { return flow_count_; }
 
-  // A flow with less than half of an equal share is not what overloads the lane.
-  bool IsModest(Flow flow) const { return uint64_t{2} * counts_[flow] * flow_count_ < total_; }
+  // A flow that has less than half of an equal share, with its next call, is not what overloads the
+  // lane. Without that call, many like flows with a call or two each would be modest by chance, and
+  // their calls would take twice the frames.
+  bool IsModest(Flow flow) const {
+    return uint64_t{2} * (counts_[flow] + 1) * flow_count_ < total_;
+  }
 
  private:
   uint32_t flow_count_ = 0;

@@ -122,6 +122,23 @@ TEST_F(Frames, APortSaysWhichOfItsCallsMayBeShed) {
   EXPECT_EQ(Await(pressing), kBusy);
 }
 
+TEST_F(Frames, ManyLikePartiesShareOneAndOnlyAPartyBesideAGreedyOneIsSpared) {
+  router = MakeRouter(loop, {"a"}, Shedding::kOff);
+  ASSERT_EQ(Await(Put("k", "")), kOk);
+  script = [](const Call& call) { call.sheddable ? call.Fail(Code::kOverloaded) : call.Serve(); };
+  router->AllowShedding(true);
+  batch_count = 0;
+  for (int i = 0; i < 60; ++i) {
+    router->ActFor(1 + i % 40);
+    Put(Key(i), "");
+  }
+  Drain();
+  EXPECT_EQ(batch_count, 1);
+  for (int i = 0; i < 10; ++i) Put(Key(i), "");
+  router->ActFor(50);
+  EXPECT_EQ(Await(Put("modest", "")), kOk);
+}
+
 struct OldLane : Frames {
   OldLane() : Frames(wire::kFirstVersionWithBatches - 1) {}
 };
