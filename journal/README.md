@@ -168,6 +168,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Batches at the owner](batches-at-the-owner.md)
 - [Link-time and profile-guided optimization](build-flags.md)
 - [Bursts of prefetches, and the rest of a memory node's CPU](bursts-of-prefetches.md)
+- [Prefetches that the compiler dropped](dropped-prefetches.md)
 - [Copies that avoid `rep movsb`](string-instructions.md)
 - [What flushes and sweeps cost in a steady state](flushes-and-sweeps-in-steady-state.md)
 - [What bounds the peak on one machine](peak-on-one-machine.md)
