@@ -17,8 +17,8 @@ constexpr uint64_t kComputeLaneMemoryMin = 512 * kMiB;
 absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options) {
   const auto memory = BudgetForLanes(options, kComputeLaneMemoryMin, kComputeLaneMemory);
   WEIR_TRY(memory.status());
-  // The other six parts are for the program, for what each connection and operation takes however
-  // modest it is, and for what the allocator keeps.
+  // The rest, nearly six parts, is for the program, for what each connection and operation takes
+  // however modest it is, and for what the allocator keeps.
   const size_t part = *memory / options.lanes / 32;
   return ComputeBudgets{.memory = *memory,
                         .resp = RedisPort::Budgets::Of(*memory, part),
@@ -28,7 +28,8 @@ absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options) {
                                   .waiting_writes = part,
                                   .parked_calls = part,
                                   .results = part,
-                                  .uses = 2 * part}};
+                                  .uses = 2 * part,
+                                  .values = part / 4}};
 }
 
 LaneCounts UsualLaneCounts(uint64_t core_count, const NodeOptions& options) {

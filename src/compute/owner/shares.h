@@ -13,6 +13,7 @@ struct Shares {
   size_t parked_calls = 64 * kMiB;
   size_t results = 64 * kMiB;  // All the ranges' retry tables.
   size_t uses = 128 * kMiB;    // Who has used which key.
+  size_t values = 16 * kMiB;   // The latest sums, and what was read ahead.
 };
 
 }  // namespace weir::owner

@@ -18,6 +18,8 @@ constexpr Duration kSeniorityMax = 500ms;
 constexpr int kMarginsPerLease = 8;
 constexpr size_t kCrowdSize = 16;
 constexpr Duration kNeverDue = 1h;
+// Of the home. A value that is too long to be kept is read twice.
+constexpr size_t kReadAheadStepCountMax = 16;
 
 Counter lock_waits("weir_owner_lock_waits_total",
                    "Requests that waited for a lock of a transaction across groups");
@@ -98,6 +100,29 @@ void Writes::BeginAcross(Attempt& write) {
   const Attempt& waiting = siding_.Add(Keep(write));
   const Instant due = waiting.place != nullptr ? waiting.place->due : lane_.loop.now() + kNeverDue;
   coordinator_.Begin(*waiting.across, waiting.tag, due, shared_.intake.Begin());
+  ReadWhileVoting(waiting);
+}
+
+// The decision then needs no lookup, unless the keys are written meanwhile.
+void Writes::ReadWhileVoting(const Attempt& write) {
+  if (!log_.serving() || write.steps.size() > kReadAheadStepCountMax) return;
+  Values wanted;
+  wanted.Want(write.steps, time_.has_deadlines());
+  wanted.Sort();
+  const Position commit = log_.commit();
+  for (const Values::Entry& entry : wanted.entries()) {
+    const HashedKey key{entry.key(), write.first_key().HashOf(entry.key())};
+    if (!keys_.WantsAhead(key, entry, commit)) continue;
+    const auto keep = [this, name = std::string(key.key), commit](const auto& result) {
+      if (result.code != Code::kOk) return;
+      const auto& [value, omitted_size, deadline, at] = result.reply;
+      std::optional<Excerpt> found;
+      if (value)
+        found = {.size = value->size() + omitted_size, .bytes = *value, .deadline = deadline};
+      keys_.KeepAhead(HashedKey::Of(name), found, commit);
+    };
+    LookUp(key, /*presence_only=*/!entry.needs_bytes(), keep);
+  }
 }
 
 bool Writes::AwaitsVotes(const Attempt& write) const {

@@ -27,9 +27,7 @@ void KeyStates::Reading::Begin(KeyStates& states, Values& values, bool lent) {
   place_ = static_cast<uint32_t>(states.readings_.size());
   states.readings_.push_back(this);
   if (lent) return;
-  for (Values::Entry& entry : values.entries()) {
-    if (const auto* sum = states.counters_.Find(entry.key())) entry.Set(sum->value, sum->deadline);
-  }
+  for (Values::Entry& entry : values.entries()) states.cache_.Fill(entry);
 }
 
 void KeyStates::Reading::End() {
@@ -41,10 +39,11 @@ void KeyStates::Reading::End() {
   readings.pop_back();
 }
 
-KeyStates::KeyStates(Lane& lane, RangeId range, Position start)
+KeyStates::KeyStates(Lane& lane, ValueCache& cache, RangeId range, Position start)
     : lane_(lane),
       recent_keys_(lane.key_slots),
-      watches_(lane.watches, lane.loop.Random(), range, start) {}
+      watches_(lane.watches, lane.loop.Random(), range, start),
+      lane_cache_(cache) {}
 
 void KeyStates::OnLogged(std::span<const log::Mutation> mutations, const HashedKey& first,
                          Position mark, Reading* own) {
@@ -55,7 +54,7 @@ void KeyStates::OnLogged(std::span<const log::Mutation> mutations, const HashedK
   for (const log::Mutation& mutation : mutations) {
     if (!is_long) recent_keys_.Add(first.HashOf(mutation.key), mark);
     watches_.OnWrite(mutation.key);
-    counters_.OnWrite(mutation.key);
+    if (cache_.is_used()) cache_.OnWrite(first.HashOf(mutation.key));
     if (Values::Entry* known = values != nullptr ? values->Find(mutation.key) : nullptr)
       known->Set(mutation.value, mutation.deadline);
   }
@@ -67,7 +66,7 @@ void KeyStates::OnCleared(const Bounds& keys, Position mark) {
   cleared_at_ = mark;
   recent_keys_.AddAll(mark);
   watches_.ForgetAll(lane_.loop.Random());
-  counters_ = {};
+  cache_ = ValueCache::Range(lane_cache_);
   for (Reading* reading : readings_) {
     if (reading->lent_) {
       reading->spoiled_ = reading->spoiled_ || HasKeyIn(reading->values_->entries(), keys);
@@ -88,15 +87,27 @@ void KeyStates::KeepSums(std::span<const Operation> steps, const Reading& own) {
   for (const Operation& step : steps) {
     if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;
     WEIR_CHECK(own.states_ == this);
-    if (const auto value = own.values_->Find(step.key)->Get())
-      counters_.Add(step.key, value->bytes, value->deadline);
+    cache_.Keep(HashedKey::Of(step.key), own.values_->Find(step.key)->Get());
   }
 }
 
 void KeyStates::KeepSums(std::span<const log::Mutation> mutations) {
   for (const auto& [key, value, deadline] : mutations) {
-    if (value && ParseInteger(*value)) counters_.Add(key, *value, deadline);
+    if (value && ParseInteger(*value))
+      cache_.Keep(HashedKey::Of(key),
+                  Excerpt{.size = value->size(), .bytes = *value, .deadline = deadline});
   }
+}
+
+bool KeyStates::WantsAhead(const HashedKey& key, const Values::Entry& wanted, Position commit) {
+  if (cache_.Has(key, wanted) || recent_keys_.MayHaveChanged(key.hash, commit)) return false;
+  recent_keys_.Watch();
+  return true;
+}
+
+void KeyStates::KeepAhead(const HashedKey& key, const std::optional<Excerpt>& value,
+                          Position commit) {
+  if (!recent_keys_.MayHaveChanged(key.hash, commit)) cache_.Keep(key, value);
 }
 
 }  // namespace weir::owner

@@ -5,14 +5,14 @@
 
 #include "compute/owner/lane.h"
 #include "compute/owner/reads/recent_keys.h"
-#include "compute/owner/writes/counter_cache.h"
+#include "compute/owner/writes/value_cache.h"
 #include "compute/owner/writes/values.h"
 #include "compute/owner/writes/watches.h"
 
 namespace weir::owner {
 
 // All that an owner knows of a range's keys without asking a replica: where each was last written,
-// whether it is watched, the latest sums, and the values that waiting writes have read.
+// whether it is watched, some short values, and the values that waiting writes have read.
 //
 // Invariant: all of it holds at the end of the log. For that, whatever changes a key is announced
 // by OnLogged() or OnCleared() before anything else is decided.
@@ -43,7 +43,7 @@ class KeyStates {
   };
 
   // `start` is where this owner's records begin in the range's log.
-  KeyStates(Lane& lane, RangeId range, Position start);
+  KeyStates(Lane& lane, ValueCache& cache, RangeId range, Position start);
 
   // The write has committed once the commit point reaches `mark`. Only the reading of its own group
   // may have its keys, and that must be passed unless it is lent.
@@ -56,6 +56,10 @@ class KeyStates {
   void KeepSums(std::span<const Operation> steps, const Reading& own);
   // The same for a delivery, which has no reading, and does not say which of its puts are sums.
   void KeepSums(std::span<const log::Mutation> mutations);
+  // Whether that key's value is worth a lookup now, to be kept for a write that comes later.
+  bool WantsAhead(const HashedKey& key, const Values::Entry& wanted, Position commit);
+  // What such a lookup has found, which began at that commit point.
+  void KeepAhead(const HashedKey& key, const std::optional<Excerpt>& value, Position commit);
   void OnCommit(Position commit) { recent_keys_.OnCommit(commit); }
 
   // The end of the last clear. Values that are read from before it would be wrong.
@@ -68,7 +72,8 @@ class KeyStates {
   Lane& lane_;
   RecentKeys recent_keys_;
   Watches watches_;
-  CounterCache counters_;
+  ValueCache& lane_cache_;
+  ValueCache::Range cache_{lane_cache_};
   std::vector<Reading*> readings_;
   Position cleared_at_ = 0;
 };

@@ -109,7 +109,7 @@ Writes::Writes(Lane& lane, Shared& shared, Replicator& log, RangeTime& time,
       uses_(uses),
       admission_(lane, log),
       uncommitted_(lane.loop, lane.replies),
-      keys_(lane, log.range().id, log.state().history.terms.back().start),
+      keys_(lane, shared.values, log.range().id, log.state().history.terms.back().start),
       horizon_(lane.loop, log, lane.options.old_retries_size_max) {
   CountResults();
   for (const log::IntentId id : log.state().intents.ids()) {

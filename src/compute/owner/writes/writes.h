@@ -45,11 +45,14 @@ class Writes final : Siding::Host {
   // What those of one lane share.
   struct Shared {
     explicit Shared(Lane& lane)
-        : messenger(lane.loop, lane.options.lane_id.address), intake(lane.loop) {}
+        : messenger(lane.loop, lane.options.lane_id.address),
+          intake(lane.loop),
+          values(lane.options.shares.values) {}
 
     Messenger messenger;
     Pool<KeptAttempt> attempts;
     Intake intake;
+    ValueCache values;
     Pool<Group> groups;
     // Of the write that is being logged.
     std::vector<log::Mutation> mutations;
@@ -192,6 +195,7 @@ class Writes final : Siding::Host {
   void AdmitAcross(Attempt& write);
   void OnIntake(Attempt& write, rpc::Sheddable sheddable, Intake::Verdict verdict);
   void BeginAcross(Attempt& write);
+  void ReadWhileVoting(const Attempt& write);
   bool AwaitsVotes(const Attempt& write) const override;
   bool WouldVoteTooLate(const Attempt& write) const;
   Refusal WhyWaitEnds(const Attempt& write) const {
