@@ -8,6 +8,9 @@
  * The home gives each Prepare a new id. It may give any id up while it has not decided, and prepare
  * that part again. Calls arrive late, also a Prepare whose id has been given up.
  *
+ * A part may also lock a key that has no intent for itself alone, before it knows the value. It reads
+ * while that intent commits, from a replica that may be anywhere between the two states.
+ *
  * `truth` is a serial store, on which a transaction runs at the instant when its decision commits.
  * That instant lies inside the client's call. The model asserts:
  *   1. Each guard's verdict and each returned value are those of the serial store.
@@ -33,6 +36,8 @@
  *   NO_PART_BOUNDS    or the second
  *   NO_SPLIT_INTENTS  the upper part does not inherit the intents
  *   NO_SPLIT_DECISIONS or the decisions
+ *   NO_SETTLED_READ   a part locks before it reads, though the key has an uncommitted write
+ *   NO_SOLE_LOCK      or shares such a lock with additions
  *   NO_WOUND          an older waiter does not end a younger one's intent
  *
  * Deadlines and readers' stops of the time are in expiry.pml. Left out: joins, recovery, the feed,
@@ -76,6 +81,7 @@ byte tail_order[N], tail_count[G]; /* Of uncommitted decisions. */
 /* What an intent found. */
 bit holds[N * G];
 short saw[N * G];
+bit unread[N * G];
 
 /* The home lane's memory. The ids of a decided attempt stand for its record. */
 byte attempt[N];
@@ -295,6 +301,7 @@ end:
 
 inline open_intent(t, g, n) {
   holds[x] = (NEEDS(t, g) != READ);
+  unread[x] = 0;
   saw[x] = (step[x] == EXACT -> last.value[g] : 0);
   last.kind[x] = NEEDS(t, g);
   last.id[x] = n;
@@ -314,6 +321,30 @@ inline open_intent(t, g, n) {
   skip
 }
 
+inline lock_first(t, g, n) {
+  holds[x] = 0; saw[x] = 0; unread[x] = 1;
+#ifdef NO_SOLE_LOCK
+  last.kind[x] = ADD;
+#else
+  last.kind[x] = EXACT;
+#endif
+  last.id[x] = n;
+  arrived[x] = arrived[x] | (1 << n);
+  has_tail[g] = 1
+}
+
+inline read_under_lock(log) {
+  holds[x] = (log.value[g] + delta[x] >= 0);
+  saw[x] = (step[x] == EXACT -> log.value[g] : 0);
+  unread[x] = 0
+}
+
+#ifdef NO_SETTLED_READ
+#define IS_SETTLED true
+#else
+#define IS_SETTLED (last.value[g] == committed.value[g])
+#endif
+#define IS_COLD (IS_SETTLED && !HELD(t, g, ADD) && !HELD(t, g, READ))
 #define MAY_OPEN(n) (id_count[x] >= n && last.kind[x] == NONE && FREE(t, g))
 #define IS_DUE(n) (!(arrived[x] & (1 << n)))
 #define AWAITED (running[t] && live_id[x] == last.id[x])
@@ -330,6 +361,10 @@ end:
   do
   :: d_step { MAY_OPEN(1) && IS_DUE(1) -> open_intent(t, g, 1) }
   :: d_step { MAY_OPEN(2) && IS_DUE(2) -> open_intent(t, g, 2) }
+  :: d_step { MAY_OPEN(1) && IS_DUE(1) && IS_COLD -> lock_first(t, g, 1) }
+  :: d_step { MAY_OPEN(2) && IS_DUE(2) && IS_COLD -> lock_first(t, g, 2) }
+  :: d_step { unread[x] && last.kind[x] != NONE -> read_under_lock(last) }
+  :: d_step { unread[x] && last.kind[x] != NONE -> read_under_lock(committed) }
 #ifdef NO_NEW_ID
   :: d_step { MAY_OPEN(1) && !IS_DUE(1) && faults < FAULTS -> faults++; open_intent(t, g, 1) }
 #endif
@@ -338,7 +373,7 @@ end:
 #ifndef NO_VOTE_WAIT
        committed.id[x] == last.id[x] &&
 #endif
-       AWAITED && !voted[x] -> voted[x] = 1; vote_holds[x] = holds[x]; vote_saw[x] = saw[x]
+       AWAITED && !voted[x] && !unread[x] -> voted[x] = 1; vote_holds[x] = holds[x]; vote_saw[x] = saw[x]
      }
   /* A time-out: a wrong one, and one for an intent that a take-over has dropped. */
   :: d_step { running[t] && faults < FAULTS -> faults++; prepare(t, x) }
@@ -360,7 +395,7 @@ end:
   :: d_step {
        last.kind[x] != NONE && finish_id[x] == last.id[x] ->
        last.value[g] = last.value[g] + (finish_commits[x] -> delta[x] : 0);
-       last.kind[x] = NONE; last.id[x] = 0;
+       last.kind[x] = NONE; last.id[x] = 0; unread[x] = 0;
        finish_id[x] = 0; finish_commits[x] = 0;
        has_tail[g] = 1
      }

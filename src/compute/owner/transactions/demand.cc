@@ -53,12 +53,12 @@ bool Share(Steps steps, Demand::Key& key) {
   return true;
 }
 
-Demand::Key KeyFor(Steps steps, const Values& values, bool may_skip) {
+Demand::Key KeyFor(Steps steps, const Values& values, bool exact) {
   Demand::Key key{.key = steps.front()->key, .mode = Mode::kWrite};
   const Values::Entry* entry = values.Find(key.key);
   const std::optional<Excerpt> value = entry != nullptr ? entry->Get() : std::nullopt;
   if (value && value->deadline != 0) return key;
-  if (!may_skip && std::ranges::all_of(steps, Commutes)) {
+  if (!exact && std::ranges::all_of(steps, Commutes)) {
     const std::optional<int64_t> number = value ? ParseInteger(value->bytes) : 0;
     key.value = number.value_or(0);
     if (number && Share(steps, key)) key.mode = Mode::kAdd;
@@ -70,8 +70,7 @@ Demand::Key KeyFor(Steps steps, const Values& values, bool may_skip) {
 
 }  // namespace
 
-void ListKeys(std::span<const Operation> steps, const Values& values, bool may_skip,
-              Demand& demand) {
+void ListKeys(std::span<const Operation> steps, const Values& values, bool exact, Demand& demand) {
   absl::InlinedVector<const Operation*, 8> sorted;
   for (const Operation& step : steps) {
     if (!IsIdle(step)) sorted.push_back(&step);
@@ -80,7 +79,7 @@ void ListKeys(std::span<const Operation> steps, const Values& values, bool may_s
   for (Steps rest(sorted.data(), sorted.size()); !rest.empty();) {
     const auto is_other = [&](const Operation* step) { return step->key != rest.front()->key; };
     const size_t count = std::ranges::find_if(rest, is_other) - rest.begin();
-    demand.keys.push_back(KeyFor(rest.first(count), values, may_skip));
+    demand.keys.push_back(KeyFor(rest.first(count), values, exact));
     rest = rest.subspan(count);
   }
 }

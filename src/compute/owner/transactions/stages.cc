@@ -10,6 +10,7 @@ namespace weir::owner {
 namespace {
 
 using rpc::Code;
+using Locking = Attempt::Locking;
 using Role = Attempt::Role;
 
 // A home whose clock is behind would otherwise pass all who wait, for as long as it is.
@@ -156,6 +157,7 @@ Writes::Kept Writes::TakeAside(Group& batch) {
     return {nullptr, {}};
   }
   BeginWait(write);
+  write.locking = Locking::kAfterReading;
   Kept copy = Keep(write);
   write.long_write = copy->long_write;
   write.across = copy->across;
@@ -176,7 +178,7 @@ Demand Writes::DemandOf(Attempt& write, const Values& values) const {
     const std::string group(GroupOf(first.key));
     demand.interval = {group, PrefixEnd(group)};
   } else {
-    ListKeys(write.steps, values, MaySkip(write), demand);
+    ListKeys(write.steps, values, MaySkip(write) || write.locking == Locking::kFirst, demand);
   }
   // Two whose order changed with each look would wake each other for ever.
   if (write.arrival == 0) {
@@ -240,40 +242,89 @@ std::optional<Writes::Stage> Writes::ExpireKeys(Group& batch, const Demand& dema
   return AwaitTime(batch, passed, now);
 }
 
+// A Prepare whose keys nobody else seems to want need not know their values to lock them, so it
+// reads while its intent commits. It then shares no counter. A key with a deadline may need the
+// time logged before its lock.
+bool Writes::MayLockFirst(Group& batch) const {
+  const Attempt& write = batch.undecided();
+  if (write.role != Role::kPrepare || batch.queue.size() > 1 || write.tag != 0) return false;
+  const std::span<const Values::Entry> entries = batch.values().entries();
+  return !time_.has_deadlines() && !entries.empty() &&
+         std::ranges::none_of(entries, &Values::Entry::known) && !MeetsTransaction(write);
+}
+
+// The commit counts as one more read.
+void Writes::ReadUnderLock(Group& batch) {
+  ++batch.reads_pending;
+  StartReads(batch);
+  log_.AfterCommit(lifetime_.Guard([this, &batch](bool committed) {
+    if (!committed) batch.failure = Code::kUncertain;
+    --batch.reads_pending;
+    StartReads(batch);
+  }));
+}
+
+// If it fails, its intent is one that nobody owns. The same Prepare must not come again.
+void Writes::VoteUnderLock(Group& batch) {
+  const Attempt& write = batch.undecided();
+  // A split may have taken the keys away from under the reads.
+  const bool holds = log_.state().intents.Has(write.call().intent);
+  const Code code = batch.has_damage ? Code::kDamaged : batch.failure;
+  if (!holds || (code != Code::kOk && !rpc::IsFinal(code)))
+    return lane_.replies.Fail(write.to, Code::kUncertain);
+  if (code == Code::kTooLarge) return Fail(write, code, Coordinator::kVotesTooLarge);
+  if (code != Code::kOk) return TurnAway(write, code, Refusal::kUnread);
+  keys_.KeepSums(write.steps, batch.reading);
+  Demand demand;
+  ListKeys(write.steps, batch.values(), /*exact=*/true, demand);
+  if (const std::optional<wire::Vote> vote = VoteOf(batch, demand, log_.state().time))
+    lane_.replies.Succeed(write.to, Encoded(*vote));
+}
+
+std::optional<wire::Vote> Writes::VoteOf(Group& batch, const Demand& demand, UnixMs time) {
+  const Attempt& write = batch.undecided();
+  Buffer& keys = shared_.bodies;
+  keys.Clear();
+  PutVote(write.steps, batch.values(), demand, keys_.watches(), log_.state().time, keys);
+  if (keys.size() > Coordinator::kVotesSizeMax) {
+    Fail(write, Code::kTooLarge, Coordinator::kVotesTooLarge);
+    return std::nullopt;
+  }
+  wire::Vote vote{.keys = keys.view(), .time = time};
+  if (const Sender sender = write.call().sender; sender != kNobody) {
+    const Instant now = lane_.loop.ExactNow();
+    const KeyUses::Keys used_keys = KeyUses::Keys::Of(write.steps, write.first_key());
+    const Instant used = uses_.LastUseNotBy(used_keys, sender);
+    vote.reservation = uses_.EndReservation(used_keys.span, sender);
+    vote.unused_us = (now - std::clamp<Instant>(used, now - 1h, now)) / 1us;
+  }
+  return vote;
+}
+
 Writes::Stage Writes::Open(Group& batch, const Demand& demand) {
   if (const std::optional<Stage> next = KeepPace(batch, /*clears=*/false)) return *next;
   UnixMs time = log_.state().time;
   if (const std::optional<Stage> next = ExpireKeys(batch, demand, time)) return *next;
   const Attempt& write = batch.undecided();
   const wire::IntentCall call = write.call();
-  Buffer& keys = shared_.bodies;
-  keys.Clear();
-  PutVote(write.steps, batch.values(), demand, keys_.watches(), log_.state().time, keys);
-  if (keys.size() > Coordinator::kVotesSizeMax) {
-    Fail(write, Code::kTooLarge, Coordinator::kVotesTooLarge);
-    return Stage::kDeciding;
-  }
   if (log_.state().intents.Has(call.intent)) {
     Fail(write, Code::kBusy, "the intent's id is in use");
     return Stage::kDeciding;
   }
-  wire::Vote vote{.keys = keys.view(), .time = time};
-  if (call.sender != kNobody) {
-    const Instant now = lane_.loop.ExactNow();
-    const KeyUses::Keys used_keys = KeyUses::Keys::Of(write.steps, write.first_key());
-    const Instant used = uses_.LastUseNotBy(used_keys, call.sender);
-    vote.reservation = uses_.EndReservation(used_keys.span, call.sender);
-    vote.unused_us = (now - std::clamp<Instant>(used, now - 1h, now)) / 1us;
-  }
   Effect effect{.outcomes = std::move(shared_.outcomes)};
   effect.outcomes.Clear();
-  Encode(effect.outcomes, vote);
+  if (write.locking == Locking::kAfterReading) {
+    const std::optional<wire::Vote> vote = VoteOf(batch, demand, time);
+    if (!vote) return Stage::kDeciding;
+    Encode(effect.outcomes, *vote);
+  }
 
   log::Intent intent{call.intent, call.own_key, call.client, call.number, call.floor_distance};
   intent.locks.assign(demand.keys.begin(), demand.keys.end());
   shared_.bodies.Clear();
   Encode(shared_.bodies, intent);
-  return LogAndReuse(batch, std::move(effect), {});
+  const Stage next = LogAndReuse(batch, std::move(effect), {});
+  return write.locking == Locking::kTaken ? Stage::kReading : next;
 }
 
 Writes::Stage Writes::Close(Group& batch) {

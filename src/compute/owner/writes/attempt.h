@@ -18,6 +18,8 @@ namespace weir::owner {
 struct AttemptFields {
   // Another owner's Prepare or Finish takes the same path. Its operations are the whole call.
   enum class Role : uint8_t { kWrite, kPrepare, kFinish };
+  // Of a Prepare: see Writes::MayLockFirst().
+  enum class Locking : uint8_t { kAfterReading, kFirst, kTaken };
 
   HashedKey first_key() const { return {steps.front().key, hash}; }
   uint64_t floor() const { return number - floor_distance; }
@@ -34,6 +36,7 @@ struct AttemptFields {
   uint64_t hash = 0;                 // Of its first key.
   size_t size = 0;                   // With which it has last applied for admission.
   Role role = Role::kWrite;
+  Locking locking = Locking::kAfterReading;
   bool in_doubt = false;
   bool withdrawn = false;
   bool insists = false;

@@ -87,7 +87,8 @@ void KeyStates::KeepSums(std::span<const Operation> steps, const Reading& own) {
   for (const Operation& step : steps) {
     if (!wire::AddsInteger(step) && step.kind != Operation::Kind::kIncrementFloat) continue;
     WEIR_CHECK(own.states_ == this);
-    cache_.Keep(HashedKey::Of(step.key), own.values_->Find(step.key)->Get());
+    if (const Values::Entry& entry = *own.values_->Find(step.key); entry.known())
+      cache_.Keep(HashedKey::Of(step.key), entry.Get());
   }
 }
 

@@ -14,6 +14,7 @@ namespace weir::owner {
 namespace {
 
 using rpc::Code;
+using Locking = Attempt::Locking;
 
 // A range may use half of its lane's share. Once that is all in use, it gets only this.
 constexpr size_t kWaitingBytesMin = 64 * kKiB;
@@ -196,7 +197,8 @@ void Writes::Abort() {
   std::ranges::sort(groups, {}, &Group::name);
   for (const Group* group : groups) {
     for (const Kept& write : group->queue.items().subspan(group->decided_count))
-      lane_.replies.Fail(write->to, Code::kRetry);
+      lane_.replies.Fail(write->to,
+                         write->locking == Locking::kTaken ? Code::kUncertain : Code::kRetry);
   }
   // Their transactions give up their intents as they end.
   for (const Group* group : groups) groups_.erase(uint64_t{group->name});
@@ -427,7 +429,8 @@ void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
     lane_.on_large_outcomes(log_.range().id, log_.state().tables_size());
   if (write.role == Attempt::Role::kWrite) logged.Add();
   admission_.OnLogged(write.party, write.size);
-  Acknowledge(write.to, outcomes);
+  write.locking == Locking::kFirst ? void(write.locking = Locking::kTaken)
+                                   : Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
 }
 
@@ -512,7 +515,11 @@ void Writes::BeginBatch(Group& batch) {
     batch.Move(Stage::kAwaitsCommit, Stage::kReading);
     StartReads(batch);
   };
-  if (MayReadAtOnce(batch)) return read();
+  if (MayReadAtOnce(batch)) {
+    if (!MayLockFirst(batch)) return read();
+    batch.undecided().locking = Locking::kFirst;
+    return Resume(batch, Stage::kAwaitsCommit);
+  }
   log_.AfterCommit(lifetime_.Guard([this, &batch, read](bool committed) {
     if (!committed) return RefuseBatch(batch, batch.queue.size());
     // More have queued meanwhile. A new batch would not know of an uncommitted clear.
@@ -650,6 +657,8 @@ void Writes::Resume(Group& batch, Stage from) {
     const Attempt& write = batch.undecided();
     if (AnswerIfLogged(write)) {
       // Another attempt has been decided.
+    } else if (write.locking == Locking::kTaken) {
+      VoteUnderLock(batch);
     } else if (batch.failure == Code::kTooLarge) {
       Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
     } else if (batch.failure != Code::kOk) {
@@ -660,6 +669,7 @@ void Writes::Resume(Group& batch, Stage from) {
       if (Kept follower = TakeAside(batch)) siding_.AddFollower(std::move(follower));
     } else if (!RefuseIfOutOfPlace(write) && !RefuseIfLate(write)) {
       batch.Move(Stage::kDeciding, Decide(batch));
+      if (batch.stage == Stage::kReading) return ReadUnderLock(batch);
       if (batch.stage != Stage::kDeciding) return;
     }
     EndWait(write);

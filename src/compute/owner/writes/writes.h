@@ -85,6 +85,7 @@ class Writes final : Siding::Host {
   using Kept = Pool<KeptAttempt>::Pointer;
 
   // Of a group's batch. It goes from each stage to a later one, but from a pause back to kDeciding.
+  // A Prepare that locks first goes back from there to kReading, once.
   enum class Stage : uint8_t {
     kDue,  // It begins at the end of this turn.
     kAwaitsCommit,
@@ -209,6 +210,11 @@ class Writes final : Siding::Host {
   // Of a Prepare. Nothing once the log's time has reached all its keys' deadlines that have passed.
   // It sets `time` to the range's, if any of them has a deadline.
   std::optional<Stage> ExpireKeys(Group& batch, const Demand& demand, UnixMs& time);
+  bool MayLockFirst(Group& batch) const;
+  void ReadUnderLock(Group& batch);
+  void VoteUnderLock(Group& batch);
+  // Its keys are in the shared bodies. Nothing if the Prepare has been refused instead.
+  std::optional<wire::Vote> VoteOf(Group& batch, const Demand& demand, UnixMs time);
   Stage Open(Group& batch, const Demand& demand);
   Stage Close(Group& batch);
   void LogLinked(const Attempt& write, log::Entry entry, std::span<const log::Mutation> mutations);

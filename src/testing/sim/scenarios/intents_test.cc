@@ -125,6 +125,13 @@ class Intents : public Scenario {
     ASSERT_TRUE(scene_.Call(wire::Hold{.key = "a", .stop = {.time = deadline - 1, .reader = 1}}));
   }
 
+  // They still take records, and commit them.
+  void StallLookups(Duration length) {
+    constexpr size_t kCallsThread = 1;
+    for (const size_t index : {0, 1, 2})
+      scene_.memory(index).process()->threads().at(kCallsThread)->StallUntil(scene_.now() + length);
+  }
+
   size_t CountLeft() const {
     size_t count = 0;
     for (const auto& [range, state] : states_) count += state.first + state.second;
@@ -149,6 +156,61 @@ TEST_F(Intents, PaymentsShareAPayerUpToItsFloor) {
   EXPECT_EQ(scene_.Get("x"), "0");
   EXPECT_EQ(scene_.Get("a"), "1000");
   EXPECT_EQ(CountLeft(), 0);
+}
+
+TEST_F(Intents, OneWaitsForTwoCommitsAndForNoLookup) {
+  constexpr Duration kRoundTrip = 8ms;
+  for (const char* key : {"b", "y"}) scene_.Put(key, "10");
+  for (const size_t owner : {0, 1}) {
+    for (const size_t index : {0, 1, 2})
+      scene_.network().SetLag(scene_.compute(owner).host(), scene_.memory(index).host(),
+                              kRoundTrip);
+  }
+  Begin(Payment(0));
+  scene_.Pass(1s);
+  const Call& call = Begin({Add("y", -3), Floor("y"), Add("b", 3)});
+  scene_.Pass(100ms);
+  EXPECT_EQ(call.code, Code::kOk);
+  EXPECT_LT(call.took, 3 * kRoundTrip);
+  EXPECT_EQ(scene_.Get("y"), "7");
+  EXPECT_EQ(scene_.Get("b"), "13");
+}
+
+TEST_F(Intents, AHomeDropsWhatItHasReadAheadIfThatIsWritten) {
+  for (const bool is_read_by_then : {false, true}) {
+    scene_.Put("b", "10");
+    scene_.CutOff(scene_.compute(1), scene_.compute(0), 30ms);
+    if (!is_read_by_then) StallLookups(15ms);
+    const Call& call = Begin({Add("x", -1), Add("b", 1)});
+    scene_.Pass(5ms);
+    scene_.Put("b", "100");
+    ASSERT_EQ(call.code, std::nullopt);
+    scene_.Pass(300ms);
+    EXPECT_EQ(call.code, Code::kOk);
+    EXPECT_EQ(scene_.Get("b"), "101");
+  }
+}
+
+TEST_F(Intents, APartThatHasLockedAndCannotReadIsNotAskedAgainUnderThatId) {
+  scene_.Put("b", "10");
+  StallLookups(20ms);
+  const auto& answer =
+      Send({.intent = 7, .own_key = "x", .number = uint64_t{1} << 62}, Add("b", 1));
+  ASSERT_EQ(CountLeft(), 1);
+  ASSERT_EQ(answer, std::nullopt);
+  ASSERT_TRUE(scene_.Call(wire::Split{"0"}));
+  scene_.Pass(100ms);
+  EXPECT_EQ(answer, rpc::Code::kUncertain);
+  EXPECT_EQ(scene_.Get("b"), "10");
+}
+
+TEST_F(Intents, APartThatLocksFirstVotesOnlyOnceThatHasCommitted) {
+  ASSERT_TRUE(scene_.Call(wire::Hold{.key = "c", .freeze = true, .keys = {{"c", "d"}}}));
+  const auto& answer =
+      Send({.intent = 7, .own_key = "x", .number = uint64_t{1} << 62}, Add("b", 1));
+  EXPECT_EQ(answer, std::nullopt);
+  scene_.Pass(100ms);
+  EXPECT_EQ(answer, rpc::Code::kOk);
 }
 
 TEST_F(Intents, APayerAtItsFloorServesManyForEachWait) {
@@ -679,9 +741,7 @@ TEST_F(Intents, APartKeepsFewLargeVotesForOneCommit) {
 }
 
 TEST_F(Intents, ASlowLookupShowsNoAdditionWithoutAnEarlierOne) {
-  constexpr size_t kCallsThread = 1;
-  for (const size_t index : {0, 1, 2})
-    scene_.memory(index).process()->threads().at(kCallsThread)->StallUntil(scene_.now() + 100ms);
+  StallLookups(100ms);
   std::string seen;
   scene_.UseClient(1, [&](Store& store) {
     store.Get("x", [&](Status /*status*/, Value value) { seen = value.value_or("nothing"); });
