@@ -8,8 +8,8 @@
  * The home gives each Prepare a new id. It may give any id up while it has not decided, and prepare
  * that part again. Calls arrive late, also a Prepare whose id has been given up.
  *
- * A part may also lock a key that has no intent for itself alone, before it knows the value. It reads
- * while that intent commits, from a replica that may be anywhere between the two states.
+ * A part may also lock a key that has no intent before it knows the value, as if its guard held. It
+ * reads while that intent commits, from a replica that may be at either of the two states.
  *
  * `truth` is a serial store, on which a transaction runs at the instant when its decision commits.
  * That instant lies inside the client's call. The model asserts:
@@ -18,7 +18,8 @@
  *   3. Whenever a read is allowed, it shows the serial store. That covers a frozen cut too.
  *   4. When nothing more can happen, no intent, decision or attempt is left.
  *
- * Each variant removes one rule, and must fail. NO_WOUND needs CASE=2, and the rest the defaults:
+ * Each variant removes one rule, and must fail. NO_WOUND needs CASE=2, NO_WRONG_GUESS CASE=3, and
+ * the rest the defaults:
  *   NO_ESCROW         a debit is tested against the value, without the open debits
  *   NO_READ_INTENT    a part whose guard fails holds nothing
  *   NO_VOTE_WAIT      a part votes before its intent has committed
@@ -37,7 +38,7 @@
  *   NO_SPLIT_INTENTS  the upper part does not inherit the intents
  *   NO_SPLIT_DECISIONS or the decisions
  *   NO_SETTLED_READ   a part locks before it reads, though the key has an uncommitted write
- *   NO_SOLE_LOCK      or shares such a lock with additions
+ *   NO_WRONG_GUESS    a credit shares a counter that does not cover its open debits
  *   NO_WOUND          an older waiter does not end a younger one's intent
  *
  * Deadlines and readers' stops of the time are in expiry.pml. Left out: joins, recovery, the feed,
@@ -135,7 +136,12 @@ hidden byte i, j, u;
 #else
 #define LOW(t, g) (last.value[g] + DEBITS(t, g))
 #endif
-#define SURE(t, g) (step[AT(t, g)] == ADD && LOW(t, g) + delta[AT(t, g)] >= 0)
+#ifdef NO_WRONG_GUESS
+#define COVERED(t, g) true
+#else
+#define COVERED(t, g) (LOW(t, g) >= 0)
+#endif
+#define SURE(t, g) (step[AT(t, g)] == ADD && COVERED(t, g) && LOW(t, g) + delta[AT(t, g)] >= 0)
 #define FITS(t, g) (last.value[g] + delta[AT(t, g)] >= 0)
 /* The intent that a step needs. One that is not sure needs the exact value. */
 #define NEEDS(t, g) (SURE(t, g) -> ADD : (FITS(t, g) -> EXACT : READ))
@@ -323,11 +329,7 @@ inline open_intent(t, g, n) {
 
 inline lock_first(t, g, n) {
   holds[x] = 0; saw[x] = 0; unread[x] = 1;
-#ifdef NO_SOLE_LOCK
-  last.kind[x] = ADD;
-#else
-  last.kind[x] = EXACT;
-#endif
+  last.kind[x] = step[x];
   last.id[x] = n;
   arrived[x] = arrived[x] | (1 << n);
   has_tail[g] = 1

@@ -9,16 +9,18 @@ namespace {
 // A bound is stored as its distance from the extreme, which is mostly 0.
 constexpr auto kLowest = static_cast<uint64_t>(INT64_MIN);
 constexpr auto kHighest = static_cast<uint64_t>(INT64_MAX);
+constexpr Lock::Mode kUnreadAddition{3};
 
 absl::string_view View(std::string_view key) { return {key.data(), key.size()}; }
 
 }  // namespace
 
 void Lock::PutTo(Writer& out) const {
-  out(key, mode);
+  out(key, is_read ? mode : kUnreadAddition);
   if (mode != Mode::kAdd) return;
   out(ZigZag(amount), static_cast<uint64_t>(floor) - kLowest,
-      kHighest - static_cast<uint64_t>(ceiling), ZigZag(value));
+      kHighest - static_cast<uint64_t>(ceiling));
+  if (is_read) out(ZigZag(value));
 }
 
 bool Lock::GetFrom(Reader& in) {
@@ -26,8 +28,11 @@ bool Lock::GetFrom(Reader& in) {
   uint64_t above_lowest = 0;
   uint64_t below_highest = 0;
   uint64_t coded_value = 0;
-  if (!in(key, mode) || mode > Mode::kWrite ||
-      (mode == Mode::kAdd && !in(coded_amount, above_lowest, below_highest, coded_value))) {
+  if (!in(key, mode) || mode > kUnreadAddition) return false;
+  is_read = mode != kUnreadAddition;
+  if (!is_read) mode = Mode::kAdd;
+  if (mode == Mode::kAdd &&
+      (!in(coded_amount, above_lowest, below_highest) || (is_read && !in(coded_value)))) {
     return false;
   }
   amount = UnZigZag(coded_amount);
@@ -55,8 +60,10 @@ std::optional<Intent> Intents::Add(std::string_view bytes) {
   std::optional<Intent> intent = ByIntent::Add(bytes);
   if (!intent) return intent;
   for (const Lock& lock : intent->locks) {
-    if (lock.mode == Lock::Mode::kAdd)
-      ++counters_.try_emplace(View(lock.key), Counter{lock.value}).first->second.lock_count;
+    if (lock.mode != Lock::Mode::kAdd) continue;
+    Counter& counter = counters_[View(lock.key)];
+    ++counter.lock_count;
+    if (lock.is_read && !counter.value) counter.value = lock.value;
   }
   return intent;
 }
@@ -84,9 +91,10 @@ void Intents::Follow(std::string_view key, std::optional<std::string_view> value
     counter->second.value = ParseInteger(value.value_or("")).value_or(0);
 }
 
-std::optional<int64_t> Intents::ValueOf(std::string_view key) const {
+std::optional<int64_t> Intents::ValueOf(std::string_view key, int64_t voted) const {
   const auto counter = counters_.find(View(key));
-  return counter != counters_.end() ? std::optional(counter->second.value) : std::nullopt;
+  return counter != counters_.end() ? std::optional(counter->second.value.value_or(voted))
+                                    : std::nullopt;
 }
 
 std::vector<std::string> Intents::CounterKeys() const {
@@ -99,16 +107,19 @@ std::vector<std::string> Intents::CounterKeys() const {
 
 void Intents::PutTo(Writer& out) const {
   ByIntent::PutTo(out);
-  for (const std::string& key : CounterKeys()) out(ZigZag(counters_.at(key).value));
+  for (const std::string& key : CounterKeys()) {
+    const std::optional<int64_t> value = counters_.at(key).value;
+    out(value ? std::optional(ZigZag(*value)) : std::nullopt);
+  }
 }
 
 bool Intents::GetFrom(Reader& in) {
   std::vector<std::string_view> all;
   const auto add = [this](std::string_view one) { return Add(one).has_value(); };
   const auto get_value = [&](const std::string& key) {
-    uint64_t coded = 0;
+    std::optional<uint64_t> coded;
     if (!in(coded)) return false;
-    counters_.at(key).value = UnZigZag(coded);
+    counters_.at(key).value = coded ? std::optional(UnZigZag(*coded)) : std::nullopt;
     return true;
   };
   return in(all) && std::ranges::all_of(all, add) && std::ranges::all_of(CounterKeys(), get_value);

@@ -32,7 +32,8 @@ struct Lock {
   int64_t amount = 0;
   int64_t floor = INT64_MIN;
   int64_t ceiling = INT64_MAX;
-  int64_t value = 0;  // When the lock is taken, without the additions that are open.
+  int64_t value = 0;    // When the lock is taken, without the additions that are open.
+  bool is_read = true;  // Otherwise it was taken before that value was known.
 
   void PutTo(Writer& out) const;
   [[nodiscard]] bool GetFrom(Reader& in);
@@ -141,15 +142,16 @@ class Intents : ByIntent<Intent> {
   void OnWritten(std::string_view key, std::optional<std::string_view> value) {
     if (!counters_.empty()) Follow(key, value);
   }
-  // Nothing if no intent adds to the key.
-  std::optional<int64_t> ValueOf(std::string_view key) const;
+  // Nothing if no intent adds to the key. If that one had not read it, and the log has not shown
+  // the value since, it is still the one that was `voted`.
+  std::optional<int64_t> ValueOf(std::string_view key, int64_t voted) const;
 
   void PutTo(Writer& out) const;
   [[nodiscard]] bool GetFrom(Reader& in);
 
  private:
   struct Counter {
-    int64_t value = 0;
+    std::optional<int64_t> value;
     uint32_t lock_count = 0;
   };
 

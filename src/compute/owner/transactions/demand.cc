@@ -25,7 +25,8 @@ bool Commutes(const Operation* step) {
 
 bool Fits(Wide number) { return INT64_MIN <= number && number <= INT64_MAX; }
 
-// Finds the values with which the steps would end as they do with the key's. False on an overflow.
+// Finds the values with which the steps would end as they do with the key's. False on an overflow,
+// or if there are none.
 bool Share(Steps steps, Demand::Key& key) {
   Wide lowest = INT64_MIN;
   Wide highest = INT64_MAX;
@@ -41,7 +42,7 @@ bool Share(Steps steps, Demand::Key& key) {
     // The comparison tells the values from `edge` on from those below.
     const bool wants_more = step->condition == Condition::kAtLeast;
     const Wide edge = ParseInteger(step->expected).value_or(0) - added + (wants_more ? 0 : 1);
-    const bool has_more = key.value >= edge;
+    const bool has_more = key.is_read ? key.value >= edge : wants_more;
     has_more ? lowest = std::max(lowest, edge) : highest = std::min(highest, edge - 1);
     if (has_more == wants_more) continue;
     added = 0;  // The transaction fails here, if not before.
@@ -50,18 +51,20 @@ bool Share(Steps steps, Demand::Key& key) {
   key.amount = static_cast<int64_t>(added);
   key.floor = static_cast<int64_t>(lowest + std::min<Wide>(added, 0));
   key.ceiling = static_cast<int64_t>(highest + std::max<Wide>(added, 0));
-  return true;
+  return lowest <= highest;
 }
 
-Demand::Key KeyFor(Steps steps, const Values& values, bool exact) {
+Demand::Key KeyFor(Steps steps, const Values& values, bool may_skip) {
   Demand::Key key{.key = steps.front()->key, .mode = Mode::kWrite};
   const Values::Entry* entry = values.Find(key.key);
   const std::optional<Excerpt> value = entry != nullptr ? entry->Get() : std::nullopt;
   if (value && value->deadline != 0) return key;
-  if (!exact && std::ranges::all_of(steps, Commutes)) {
+  if (!may_skip && std::ranges::all_of(steps, Commutes)) {
     const std::optional<int64_t> number = value ? ParseInteger(value->bytes) : 0;
     key.value = number.value_or(0);
-    if (number && Share(steps, key)) key.mode = Mode::kAdd;
+    key.is_read = entry == nullptr || entry->known();
+    if (!number || !Share(steps, key)) return {.key = key.key, .mode = Mode::kWrite};
+    key.mode = Mode::kAdd;
   } else if (std::ranges::none_of(steps, [](auto* step) { return wire::Writes(*step); })) {
     key.mode = Mode::kRead;
   }
@@ -70,7 +73,8 @@ Demand::Key KeyFor(Steps steps, const Values& values, bool exact) {
 
 }  // namespace
 
-void ListKeys(std::span<const Operation> steps, const Values& values, bool exact, Demand& demand) {
+void ListKeys(std::span<const Operation> steps, const Values& values, bool may_skip,
+              Demand& demand) {
   absl::InlinedVector<const Operation*, 8> sorted;
   for (const Operation& step : steps) {
     if (!IsIdle(step)) sorted.push_back(&step);
@@ -79,7 +83,7 @@ void ListKeys(std::span<const Operation> steps, const Values& values, bool exact
   for (Steps rest(sorted.data(), sorted.size()); !rest.empty();) {
     const auto is_other = [&](const Operation* step) { return step->key != rest.front()->key; };
     const size_t count = std::ranges::find_if(rest, is_other) - rest.begin();
-    demand.keys.push_back(KeyFor(rest.first(count), values, exact));
+    demand.keys.push_back(KeyFor(rest.first(count), values, may_skip));
     rest = rest.subspan(count);
   }
 }

@@ -43,10 +43,13 @@ inline bool IsIdle(const Operation& step) {
 // Lists the weakest locks under which the steps end as they do with these values.
 //
 // A counter that is only added to and compared can be shared, for as long as every comparison comes
-// out the same. That is escrow. It is not for a transaction that needs `exact` values, as it may
-// skip steps or has yet to read.
+// out the same. That is escrow. It is not for a transaction that `may_skip` steps.
+//
+// If its value is unknown, the steps are taken to pass. Should they not, the value lies outside the
+// lock's bounds, which then admit no other addition.
 //
 // A key with a deadline is locked for writing, so nobody sees it expire while the lock lasts.
-void ListKeys(std::span<const Operation> steps, const Values& values, bool exact, Demand& demand);
+void ListKeys(std::span<const Operation> steps, const Values& values, bool may_skip,
+              Demand& demand);
 
 }  // namespace weir::owner

@@ -23,6 +23,7 @@ namespace weir::owner {
 //   1. The locks are those at the end of the log. A key stays hidden from readers until the close
 //      of its last write or addition has committed.
 //   2. A shared counter stays within the bounds of all its locks, whichever additions are made.
+//      One that was locked unread may lie outside them. It then does not change.
 //   3. No lock that a waiter would have to wait for is granted to a transaction that began after
 //      that wait, or is otherwise younger. So none starves.
 //

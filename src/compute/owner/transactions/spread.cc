@@ -122,8 +122,11 @@ void Spread::SortMutations(Effect& effect) {
 void Spread::PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const {
   const size_t size_before = out.size();
   const std::span<const Values::Entry> values = ValuesOf(part, values_.entries());
+  const auto entry_of = [&](std::string_view key) {
+    return std::ranges::lower_bound(values, key, {}, &Values::Entry::key);
+  };
   const auto is_shared = [&](std::string_view key) {
-    const auto entry = std::ranges::lower_bound(values, key, {}, &Values::Entry::key);
+    const auto entry = entry_of(key);
     return entry != values.end() && entry->foreign.is_shared && entry->key() == key;
   };
   // The home has seen that pass, so nobody may see those keys again. That holds if it fails too.
@@ -140,8 +143,11 @@ void Spread::PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& 
     if (!is_shared(next->key)) wire::EncodeOperation(out, StepFor(*next));
   }
   for (const Operation* step : StepsOf(part)) {
-    if (effect.failure == wire::Failure::kNone && step->kind == Kind::kAdd && is_shared(step->key))
-      wire::EncodeOperation(out, *step);
+    if (effect.failure != wire::Failure::kNone || step->kind != Kind::kAdd || !is_shared(step->key))
+      continue;
+    Operation addition = *step;
+    addition.value = entry_of(step->key)->Get().value_or(Excerpt{}).bytes;
+    wire::EncodeOperation(out, addition);
   }
   if (out.size() == size_before || sent_at_ != 0)
     wire::EncodeOperation(out, {.key = KeyOf(part), .watch = sent_at_});

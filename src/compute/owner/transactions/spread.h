@@ -50,7 +50,8 @@ class Spread {
   // yet to reach.
   bool EndsAtOnce(const Effect& effect, TimeSpan clocks) const;
   // The operations of its Finish, given the effect of all steps at that time. If keys have expired
-  // since the vote, a kExpire comes first, with the time that the part must log.
+  // since the vote, a kExpire comes first, with the time that the part must log. The value of an
+  // addition is the one in the vote: see log::Intents::ValueOf().
   void PutFinish(size_t part, const Effect& effect, TimeSpan now, Buffer& out) const;
   // Must come before that.
   static void SortMutations(Effect& effect);

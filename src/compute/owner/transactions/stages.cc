@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/base/numbers.h"
 #include "compute/owner/writes/writes.h"
 
 namespace weir::owner {
@@ -178,7 +179,7 @@ Demand Writes::DemandOf(Attempt& write, const Values& values) const {
     const std::string group(GroupOf(first.key));
     demand.interval = {group, PrefixEnd(group)};
   } else {
-    ListKeys(write.steps, values, MaySkip(write) || write.locking == Locking::kFirst, demand);
+    ListKeys(write.steps, values, MaySkip(write), demand);
   }
   // Two whose order changed with each look would wake each other for ever.
   if (write.arrival == 0) {
@@ -242,9 +243,8 @@ std::optional<Writes::Stage> Writes::ExpireKeys(Group& batch, const Demand& dema
   return AwaitTime(batch, passed, now);
 }
 
-// A Prepare whose keys nobody else seems to want need not know their values to lock them, so it
-// reads while its intent commits. It then shares no counter. A key with a deadline may need the
-// time logged before its lock.
+// A Prepare that is alone at its keys need not know their values to lock them, so it reads while
+// its intent commits. A key with a deadline may need the time logged before its lock.
 bool Writes::MayLockFirst(Group& batch) const {
   const Attempt& write = batch.undecided();
   if (write.role != Role::kPrepare || batch.queue.size() > 1 || write.tag != 0) return false;
@@ -268,15 +268,15 @@ void Writes::ReadUnderLock(Group& batch) {
 void Writes::VoteUnderLock(Group& batch) {
   const Attempt& write = batch.undecided();
   // A split may have taken the keys away from under the reads.
-  const bool holds = log_.state().intents.Has(write.call().intent);
+  const std::optional<log::Intent> intent = log_.state().intents.Find(write.call().intent);
   const Code code = batch.has_damage ? Code::kDamaged : batch.failure;
-  if (!holds || (code != Code::kOk && !rpc::IsFinal(code)))
+  if (!intent || (code != Code::kOk && !rpc::IsFinal(code)))
     return lane_.replies.Fail(write.to, Code::kUncertain);
   if (code == Code::kTooLarge) return Fail(write, code, Coordinator::kVotesTooLarge);
   if (code != Code::kOk) return TurnAway(write, code, Refusal::kUnread);
   keys_.KeepSums(write.steps, batch.reading);
   Demand demand;
-  ListKeys(write.steps, batch.values(), /*exact=*/true, demand);
+  demand.keys.assign(intent->locks.begin(), intent->locks.end());
   if (const std::optional<wire::Vote> vote = VoteOf(batch, demand, log_.state().time))
     lane_.replies.Succeed(write.to, Encoded(*vote));
 }
@@ -349,10 +349,12 @@ Writes::Stage Writes::Close(Group& batch) {
   counters.Want(steps);
   counters.Sort();
   bool are_locked = true;
-  for (Values::Entry& counter : counters.entries()) {
-    const std::optional<int64_t> value = log_.state().intents.ValueOf(counter.key());
+  for (const Operation& step : steps) {
+    if (step.kind != Operation::Kind::kAdd) continue;
+    const std::optional<int64_t> value =
+        log_.state().intents.ValueOf(step.key, ParseInteger(step.value).value_or(0));
     are_locked = are_locked && value.has_value();
-    counter.Set(std::to_string(value.value_or(0)));
+    counters.Find(step.key)->Set(std::to_string(value.value_or(0)));
   }
   const UnixMs time = log_.state().time;
   Effect effect =

@@ -125,6 +125,26 @@ class Intents : public Scenario {
     ASSERT_TRUE(scene_.Call(wire::Hold{.key = "a", .stop = {.time = deadline - 1, .reader = 1}}));
   }
 
+  // The money comes before "a" does, so at no time is the floor the first guard to fail.
+  void ExpectFailedFloorToLast(std::string_view payer) {
+    scene_.CutOff(scene_.compute(1), scene_.compute(0), 15ms);
+    size_t outcome_count = 0;
+    scene_.UseClient(0, [&](Store& store) {
+      const Steps steps = {
+          {.kind = Kind::kCheck, .key = "a", .condition = Condition::kEquals, .expected = "1"},
+          Add(payer, -100),
+          Floor(payer),
+          Add("a", 100)};
+      store.Transact(steps, [&](Status, auto outcomes) { outcome_count = outcomes.size(); });
+    });
+    scene_.Pass(3ms);
+    ASSERT_EQ(CountLeft(), 1);
+    ASSERT_EQ(scene_.Write({Add(payer, 100)}), Code::kOk);
+    scene_.Put("a", "1");
+    scene_.Pass(100ms);
+    EXPECT_EQ(outcome_count, 1);
+  }
+
   // They still take records, and commit them.
   void StallLookups(Duration length) {
     constexpr size_t kCallsThread = 1;
@@ -199,7 +219,7 @@ TEST_F(Intents, APartThatHasLockedAndCannotReadIsNotAskedAgainUnderThatId) {
   ASSERT_EQ(CountLeft(), 1);
   ASSERT_EQ(answer, std::nullopt);
   ASSERT_TRUE(scene_.Call(wire::Split{"0"}));
-  scene_.Pass(100ms);
+  scene_.Pass(1s);
   EXPECT_EQ(answer, rpc::Code::kUncertain);
   EXPECT_EQ(scene_.Get("b"), "10");
 }
@@ -211,6 +231,28 @@ TEST_F(Intents, APartThatLocksFirstVotesOnlyOnceThatHasCommitted) {
   EXPECT_EQ(answer, std::nullopt);
   scene_.Pass(100ms);
   EXPECT_EQ(answer, rpc::Code::kOk);
+}
+
+TEST_F(Intents, ACounterThatWasLockedUnreadIsSharedAndClosedByTheNextOwner) {
+  const wire::IntentCall prepare{.intent = 7, .own_key = "x", .number = uint64_t{1} << 62};
+  wire::IntentCall finish{.kind = wire::IntentCall::Kind::kFinish, .intent = 7};
+  for (const auto& [key, meanwhile] : {std::pair("b", 0), std::pair("c", 100)}) {
+    scene_.Put(key, "10");
+    ASSERT_EQ(Send(prepare, Add(key, 1)), rpc::Code::kOk);
+    if (meanwhile != 0) {
+      ASSERT_EQ(scene_.Write({Add(key, meanwhile)}), Code::kOk);
+    }
+    ASSERT_EQ(CountLeft(), 1);
+    ASSERT_TRUE(scene_.Take(scene_.first));
+    EXPECT_EQ(Send(finish, {.kind = Kind::kAdd, .key = key, .value = "10", .amount = 1}),
+              rpc::Code::kOk);
+    EXPECT_EQ(scene_.Get(key), std::to_string(11 + meanwhile));
+  }
+}
+
+TEST_F(Intents, AFloorThatWasLockedUnreadAndFailsStaysSoUntilTheDecision) {
+  scene_.Put("y", "10");
+  ExpectFailedFloorToLast("y");
 }
 
 TEST_F(Intents, APayerAtItsFloorServesManyForEachWait) {
@@ -438,25 +480,7 @@ TEST_F(Intents, ASecondFinishWaitsUntilTheFirstHasCommitted) {
   EXPECT_EQ(scene_.Get("b"), "1");
 }
 
-// The money comes before "a" does, so at no time is the floor the first guard to fail.
-TEST_F(Intents, AFloorThatHasFailedStaysSoUntilTheDecision) {
-  scene_.CutOff(scene_.compute(1), scene_.compute(0), 15ms);
-  size_t outcome_count = 0;
-  scene_.UseClient(0, [&](Store& store) {
-    const Steps steps = {
-        {.kind = Kind::kCheck, .key = "a", .condition = Condition::kEquals, .expected = "1"},
-        Add("x", -100),
-        Floor("x"),
-        Add("a", 100)};
-    store.Transact(steps, [&](Status, auto outcomes) { outcome_count = outcomes.size(); });
-  });
-  scene_.Pass(3ms);
-  ASSERT_EQ(CountLeft(), 1);
-  ASSERT_EQ(scene_.Write({Add("x", 100)}), Code::kOk);
-  scene_.Put("a", "1");
-  scene_.Pass(100ms);
-  EXPECT_EQ(outcome_count, 1);
-}
+TEST_F(Intents, AFloorThatHasFailedStaysSoUntilTheDecision) { ExpectFailedFloorToLast("x"); }
 
 TEST_F(Intents, ALateDeliveryDoesNotBringAnExpiredCounterBack) {
   ASSERT_EQ(scene_.Write({{.kind = Kind::kPut,
