@@ -245,7 +245,7 @@ TEST_F(RangeStateTest, IntentsAndDeliveriesNeedTheirLevelAndFollowTheirKeys) {
   EXPECT_FALSE(Append(Kind{18}, Raw{open}));
   ASSERT_TRUE(Append(Kind::kLevel, Level{kTransactionsLevel}));
   ASSERT_TRUE(Append(Kind{18}, Raw{open + decide}));
-  EXPECT_TRUE(state_.Serialize().ends_with("\x08\4\0\0\0\1"s + intent + "\x0c\1" + delivery));
+  EXPECT_TRUE(state_.Serialize().ends_with("\x08\4\0\0\0\1"s + intent + "\1\x0c\1" + delivery));
   EXPECT_EQ(state_.retries.FloorOf(5), 40);
   EXPECT_EQ(state_.retries.Find(5, 42), std::nullopt);
   EXPECT_EQ(state_.retries.Find(6, 43), "");
@@ -253,10 +253,10 @@ TEST_F(RangeStateTest, IntentsAndDeliveriesNeedTheirLevelAndFollowTheirKeys) {
   const Lock lock = state_.intents.At(7).locks.at(0);
   EXPECT_EQ(std::tuple(lock.key, lock.mode, lock.amount, lock.floor, lock.ceiling),
             std::tuple("p", Lock::Mode::kAdd, -3, INT64_MIN + 3, INT64_MAX - 4));
-  EXPECT_EQ(state_.intents.ValueOf("p"), 6);
+  EXPECT_EQ(state_.intents.ValueOf("p", 0), 6);
   state_.Note(Mutation{"p", "-9"});
   state_ = RangeState::Parse(state_.Serialize()).value();
-  EXPECT_EQ(state_.intents.ValueOf("p"), -9);
+  EXPECT_EQ(state_.intents.ValueOf("p", 0), -9);
 
   ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
   EXPECT_TRUE(state_.intents.empty() && child_->deliveries.empty());
@@ -264,12 +264,26 @@ TEST_F(RangeStateTest, IntentsAndDeliveriesNeedTheirLevelAndFollowTheirKeys) {
   ASSERT_TRUE(Append(Kind{18}, Raw{forget}));
   EXPECT_FALSE(state_.has_transactions());
   state_ = *child_;
-  EXPECT_EQ(state_.intents.ValueOf("p"), -9);
+  EXPECT_EQ(state_.intents.ValueOf("p", 0), -9);
   ASSERT_TRUE(Append(Kind{18}, Raw{close}));
-  EXPECT_EQ(state_.intents.ValueOf("p"), std::nullopt);
+  EXPECT_EQ(state_.intents.ValueOf("p", 0), std::nullopt);
   EXPECT_FALSE(state_.has_transactions());
   EXPECT_EQ(changes_, "c=v q=- ");
   EXPECT_FALSE(Append(Kind{18}, Raw{close}));
+}
+
+TEST_F(RangeStateTest, ACounterThatWasLockedUnreadHasItsVotedValueUntilTheLogShowsOne) {
+  using namespace std::string_literals;
+  const std::string open =
+      "\2\x21\7\0\0\0\0\0\0\0\1h\5\0\0\0\0\0\0\0\x2a\0\0\0\0\0\0\0\2\1p\3\5\3\4"s;
+  ASSERT_TRUE(Append(Kind::kLevel, Level{kTransactionsLevel}));
+  ASSERT_TRUE(Append(Kind{18}, Raw{open}));
+  state_ = RangeState::Parse(state_.Serialize()).value();
+  EXPECT_EQ(state_.intents.At(7).locks.at(0).mode, Lock::Mode::kAdd);
+  EXPECT_EQ(state_.intents.ValueOf("p", 6), 6);
+  state_.Note(Mutation{"p", "-9"});
+  state_ = RangeState::Parse(state_.Serialize()).value();
+  EXPECT_EQ(state_.intents.ValueOf("p", 6), -9);
 }
 
 TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {

@@ -218,8 +218,8 @@ TEST_F(Intents, APartThatHasLockedAndCannotReadIsNotAskedAgainUnderThatId) {
       Send({.intent = 7, .own_key = "x", .number = uint64_t{1} << 62}, Add("b", 1));
   ASSERT_EQ(CountLeft(), 1);
   ASSERT_EQ(answer, std::nullopt);
-  ASSERT_TRUE(scene_.Call(wire::Split{"0"}));
-  scene_.Pass(1s);
+  scene_.BeginCall(wire::Split{"0"}, [](const auto& /*result*/) {});
+  scene_.Pass(100ms);
   EXPECT_EQ(answer, rpc::Code::kUncertain);
   EXPECT_EQ(scene_.Get("b"), "10");
 }
