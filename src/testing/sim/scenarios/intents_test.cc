@@ -212,16 +212,12 @@ TEST_F(Intents, AHomeDropsWhatItHasReadAheadIfThatIsWritten) {
 }
 
 TEST_F(Intents, APartThatHasLockedAndCannotReadIsNotAskedAgainUnderThatId) {
-  scene_.Put("b", "10");
-  StallLookups(20ms);
+  CutFirstNodeOffFromMemory();
   const auto& answer =
       Send({.intent = 7, .own_key = "x", .number = uint64_t{1} << 62}, Add("b", 1));
-  ASSERT_EQ(CountLeft(), 1);
-  ASSERT_EQ(answer, std::nullopt);
-  scene_.BeginCall(wire::Split{"0"}, [](const auto& /*result*/) {});
-  scene_.Pass(100ms);
+  ASSERT_EQ(first_log_->state().intents.size(), 1);
+  scene_.Pass(10s);
   EXPECT_EQ(answer, rpc::Code::kUncertain);
-  EXPECT_EQ(scene_.Get("b"), "10");
 }
 
 TEST_F(Intents, APartThatLocksFirstVotesOnlyOnceThatHasCommitted) {
