@@ -263,10 +263,10 @@ TEST_F(OverloadTest, ALoadKeepsItsRateOnAWayWhoseDelayWanders) {
 }
 
 TEST_F(OverloadTest, LoadsDoNotComeToTakeTheirOwnQueueForTheWay) {
-  for (int i = 0; i < 3; ++i) Add({kSet});
-  Run(9s, kCapacity / 10, kCapacity / 5);
+  for (int i = 0; i < 6; ++i) Add({kSet});
+  Run(9s, kCapacity / 10, kCapacity / 2);
   modest.unsent.Append("SET modest v\n");
-  Run(40ms, kCapacity / 10, kCapacity / 5);
+  Run(25ms, kCapacity / 10, kCapacity / 2);
   EXPECT_EQ(modest.received, "+OK\r\n");
 }
 

@@ -8,44 +8,47 @@
 
 namespace weir::resp {
 
-// How much a bulk load may have in flight: what its best recent rate delivers in a little more than
-// its least recent delay. More would only make others wait behind it.
+// How much a bulk load may have in flight: about what is answered within its horizon, which is a
+// little more than its least recent delay. More would only make others wait behind it.
 //
-// Slow spells change neither of the two, so a way whose delay wanders does not wear the limit down.
-// And so that the least delay includes no queue of their making, all loads hold back for a moment
-// at the start of each period, which follows the wall clock.
+// One quick round raises the limit, and only many slow ones lower it, so a way whose delay wanders
+// does not wear it down. And so that the least delay includes no queue of their making, all loads
+// hold back for a moment at the start of each period, which follows the wall clock.
 class LoadLimit {
  public:
   explicit LoadLimit(const io::Loop& loop) : loop_(loop) {}
 
-  bool HasRoom(size_t load) const { return load < (loop_.now() < pause_end_ ? kSizeMin : size_); }
+  bool HasRoom(size_t load) const {
+    return load <
+           (loop_.now() < pause_end_ ? kSizeMin : std::max(std::min(size_, brake_), kSizeMin));
+  }
 
   // For a command that was that part of the load.
   void OnAnswer(Duration delay, size_t part) {
     const Duration length = loop_.now() - round_.start;
     if (length >= std::max(horizon_, delay)) EndRound(length);
     round_.size += part;
-    round_.delay_sum += static_cast<double>(part) * Seconds(delay);
+    round_.delay_sum += static_cast<double>(part) * static_cast<double>(delay.count());
     if (loop_.now() < round_.start + kQueueTime && delay < horizon_)
       size_ = std::max(size_, round_.size);
   }
   // The store is full or away, and a long load should not take hours to hear that.
-  void OnRefusal(size_t load) { size_ = std::max(size_, kRefusalGrowth * load); }
+  void OnRefusal(size_t load) {
+    size_ = std::max(size_, kRefusalGrowth * load);
+    brake_ = SIZE_MAX;
+  }
 
  private:
   static constexpr size_t kSizeMin = 8 * kKiB;
   static constexpr size_t kFirstSize = 64 * kKiB;
   static constexpr size_t kRefusalGrowth = 8;
+  static constexpr size_t kShrinkDivisor = 32;
   static constexpr Duration kPeriod = 2s;
   static constexpr Duration kQueueTime = 12ms;
-  // Even for one round. A load's writes to an owner that is so slow would soon end in doubt.
+  // A load's writes to an owner that is so slow would soon end in doubt.
   static constexpr Duration kQueueTimeMax = 100ms;
   static constexpr Duration kRoundTripMax = 200ms;  // No network is slower.
 
-  struct Best {
-    double delay = Seconds(kRoundTripMax);
-    double rate = 0;  // Bytes a second.
-  };
   // Answers. It lasts for a round trip and for the horizon, at least.
   struct Round {
     Instant start;
@@ -53,35 +56,32 @@ class LoadLimit {
     double delay_sum = 0;  // For each byte.
   };
 
-  static double Seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-  static Duration DurationOf(double seconds) { return Duration(std::llround(seconds * 1e9)); }
-
   void EndRound(Duration length) {
     const Round round = std::exchange(round_, {.start = loop_.now()});
     if (round.size == 0) return;
-    const double delay = round.delay_sum / static_cast<double>(round.size);
+    const Duration delay(std::llround(round.delay_sum / static_cast<double>(round.size)));
     if (loop_.now() >= period_end_) {
-      pause_end_ = period_end_ + DurationOf(std::min(delay, Seconds(kQueueTimeMax))) + 3 * horizon_;
+      pause_end_ = period_end_ + std::min(delay, kQueueTimeMax) + 3 * horizon_;
       period_end_ = loop_.now() + kPeriod - Duration(loop_.WallTime()) % kPeriod;
-      before_ = std::exchange(period_, {});
+      least_before_ = std::exchange(least_, kRoundTripMax);
     }
-    period_.delay = std::min(period_.delay, delay);
-    period_.rate = std::max(period_.rate, static_cast<double>(round.size) / Seconds(length));
-    const double least_delay = std::min(period_.delay, before_.delay);
-    horizon_ = DurationOf(least_delay) * 5 / 4 + kQueueTime;
-    double size = std::max(period_.rate, before_.rate) * Seconds(horizon_);
-    if (delay > least_delay + Seconds(kQueueTimeMax))
-      size = std::min(size, static_cast<double>(round.size) * Seconds(horizon_) / delay);
-    size_ = std::max(static_cast<size_t>(size), kSizeMin);
+    least_ = std::min(least_, delay);
+    const Duration least = std::min(least_, least_before_);
+    horizon_ = least * 5 / 4 + kQueueTime;
+    const size_t fitting_size = round.size * (horizon_ / 1us) / (length / 1us);
+    size_ = delay > horizon_ ? size_ - size_ / kShrinkDivisor : std::max(size_, fitting_size);
+    brake_ = delay > least + kQueueTimeMax ? fitting_size : SIZE_MAX;
   }
 
   const io::Loop& loop_;
   size_t size_ = kFirstSize;
+  size_t brake_ = SIZE_MAX;  // Only for the round after a very slow one.
   Duration horizon_ = kQueueTime;
   Instant period_end_ = Instant::min();
   Instant pause_end_ = Instant::min();
-  Best period_;
-  Best before_;
+  // Of the rounds' mean delays, in this period and in the last.
+  Duration least_ = kRoundTripMax;
+  Duration least_before_ = kRoundTripMax;
   Round round_;
 };
 
