@@ -137,8 +137,7 @@ TEST_F(OverloadTest, TheExcessIsRefusedPromptlyAndServiceReturnsAtOnce) {
   Run(1500ms, 2 * kCapacity);
   Run(500ms, 2 * kCapacity);
   EXPECT_GE(client.tally.served, 500 * kCapacity * 9 / 10);
-  // A refusal waits behind a full window, which is too little to overload this store.
-  EXPECT_LE(client.tally.worst / 1ms, kWindowCount / kCapacity + 15);
+  EXPECT_LE(client.tally.worst, 50ms);
   Run(100ms, kCapacity / 2);
   Run(500ms, kCapacity / 2);
   EXPECT_EQ(client.tally.refused, 0);
