@@ -270,9 +270,9 @@ TEST_F(OverloadTest, LoadsDoNotComeToTakeTheirOwnQueueForTheWay) {
 }
 
 TEST_F(OverloadTest, ALaneThatIsBehindServesSomeHoweverManyItMustRefuse) {
-  PacedClient& client = Add({kSet, kGet});
-  RunSlowTurns(client, 300, 3000);
-  RunSlowTurns(client, 20, 3000);
+  PacedClient& client = Add({kSet}, "CLIENT BULK OFF\n");
+  RunSlowTurns(client, 150, 12'000);
+  RunSlowTurns(client, 20, 12'000);
   EXPECT_GT(client.tally.refused, 0);
   EXPECT_GE(client.tally.served, client.tally.refused / 4);
 }

@@ -44,9 +44,11 @@ bool Backlog::Sheds(Instant now, rpc::Overload::Kind kind, bool lane_is_behind) 
   // It fades the counts.
   lane_.overload.Observe(now, 0ns);
   if (!lane_is_behind) lane_.excess_count = 0;
-  // Refusing more also works off the part that is still at the client. And where the window is the
-  // limit, each reply has that queue ahead of it too.
-  const Duration wait = overflows(now) || !lane_is_behind ? 2 * wait_ : wait_;
+  const bool is_full = now < full_until_;
+  if (!is_full && !lane_is_behind) return false;
+  // Refusing more also works off the part that is still at the client. And behind a full window,
+  // each reply has that queue ahead of it too.
+  const Duration wait = overflows(now) || is_full ? 2 * wait_ : wait_;
   const bool sheds = lane_.excess_count < kExcessCountMax && lane_.overload.Sheds(now, wait, kind);
   if (sheds) ++lane_.excess_count;
   if (!sheds) lane_.excess_count -= std::min(lane_.excess_count, kRefusalsPerServed);

@@ -37,7 +37,10 @@ class Backlog {
   // The input up to that offset has arrived, that long ago. Only for input that must wait.
   void OnQueued(uint64_t end, Instant now, Duration age);
   // No more input is taken in, so the backlog reaches into the client, and its length is unknown.
-  void OnOverflow(Instant now) { overlast_arrival_ = now + kPause; }
+  void OnOverflow(Instant now) { overflows_until_ = now + kPause; }
+
+  // The next command had to wait for room among those in flight, until now.
+  void OnFull(Instant now) { full_until_ = now + kCalm; }
 
   // For each command, as its turn comes. It ends at that offset. One that is `excused` counts
   // against there being an overload.
@@ -45,13 +48,14 @@ class Backlog {
   // An overload takes half a second to find. So a connection whose queue has lately stood shares in
   // its lane's at once.
   bool overloaded(Instant now) const { return now < blamed_until_ && lane_.overload.active(now); }
-  // Whether to refuse the last command that was observed. Requires overloaded().
+  // Whether to refuse the last command that was observed. Requires overloaded(). None is refused
+  // while both the lane and the connection's window have room.
   bool Sheds(Instant now, rpc::Overload::Kind kind, bool lane_is_behind);
   // For a command that was refused later on.
   void CountRefusal(Instant now) { lane_.overload.Count(now, /*refused=*/true); }
   // The wait of that command.
   bool is_long() const { return wait_ > kWaitTolerated; }
-  bool overflows(Instant now) const { return now < overlast_arrival_; }
+  bool overflows(Instant now) const { return now < overflows_until_; }
 
  private:
   static constexpr Duration kWaitTolerated = rpc::Overload::Waits().tolerated;
@@ -66,7 +70,8 @@ class Backlog {
   Fifo<Arrival> arrivals_;
   Duration wait_{};  // Of the last command.
   Instant last_arrival_;
-  Instant overlast_arrival_;
+  Instant overflows_until_;
+  Instant full_until_;
   rpc::Overload standing_;  // It only observes.
   Instant blamed_until_;
 };

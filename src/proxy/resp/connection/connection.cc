@@ -160,6 +160,7 @@ size_t Connection::OnData(std::string_view bytes) {
 
 void Connection::OnCalled() {
   if (session_.quitting) return;
+  if (wait_ == Wait::kRoom || wait_ == Wait::kLaneRoom) backlog_.OnFull(shared_.loop.now());
   // A lane that is behind may not get to a socket for long.
   if (backlog_.is_long() && IsLaneBehind() && !IsBulk()) {
     arrived_size_ = received_size_ + stream_->Acknowledge().unread;
