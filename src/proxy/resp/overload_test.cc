@@ -373,6 +373,14 @@ TEST_F(OverloadTest, AChainThatFitsInTheWindowDoesNotFallBehindWithoutEnd) {
   EXPECT_LE(client.tally.worst / 1ms, 1100);
 }
 
+TEST_F(OverloadTest, ButOneThatWasSentAsABatchIsNotRefused) {
+  PacedClient& client = Add({"SET p {}\n", "EXISTS p {}\n"});
+  client.Send(rig.loop.now(), 200);
+  RunAtDistance(client, 5s, 0, {20});
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_EQ(client.tally.served, 200);
+}
+
 TEST_F(OverloadTest, TheScansOfClientsThatHaveLeftDoNotPileUp) {
   // 400 clients a second ask, and hang up. The store answers 50 in that time.
   for (int i = 0; i < 2000; ++i) {

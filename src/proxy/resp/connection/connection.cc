@@ -258,8 +258,8 @@ bool Connection::ShedsNext() {
   const size_t unparsed_size = std::max(received_size_, arrived_size_) - parsed_size_;
   // A client that does not read its replies has no use for a prompt refusal.
   const bool reads = unsent() <= kUnreadSize;
-  const bool is_pressing = unparsed_size + pipeline_.size() * size >= kModestCount * size &&
-                           (now < received_at_ + Backlog::kPause || backlog_.overflows(now));
+  const bool is_pressing =
+      unparsed_size + pipeline_.size() * size >= kModestCount * size && IsSending();
   pipeline_.SetSheddable(is_pressing && reads && !IsBulk());
   backlog_.Observe(now, next_end_, unparsed_size < kModestCount * size || !reads || IsBulk());
   if (!backlog_.overloaded(now) || IsBulk()) return false;
@@ -270,6 +270,11 @@ bool Connection::ShedsNext() {
 // A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses
 // its data, while holding back the second costs only its time.
 bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
+
+bool Connection::IsSending() const {
+  const Instant now = shared_.loop.now();
+  return now < received_at_ + Backlog::kPause || backlog_.overflows(now);
+}
 
 bool Connection::IsLaneBehind() const { return shared_.loop.behind_for() > kBehindMin; }
 
@@ -388,6 +393,7 @@ void Connection::Splice(Buffer& reply) {
 
 void Connection::OnProgress() {
   answered_at_ = shared_.loop.now();
+  if (!IsSending()) pipeline_.SetSheddable(false);
   if (stream_) DeclareHeldSize();
   if (session_.quitting || stop_began_) ReviewSoon();
   if (session_.quitting) return;

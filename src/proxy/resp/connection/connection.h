@@ -86,6 +86,7 @@ class Connection final : io::Stream::Receiver,
   bool Parse(std::string_view& input);
   bool ShedsNext();
   bool IsBulk() const;
+  bool IsSending() const;
   bool IsLaneBehind() const;
   void ReviewPatience();
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
