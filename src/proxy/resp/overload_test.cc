@@ -221,6 +221,14 @@ TEST_F(OverloadTest, ABatchIsNotRefusedHoweverLongItTakes) {
   EXPECT_TRUE(client.due.empty());
 }
 
+TEST_F(OverloadTest, NorIsOneThatTookAWhileToArrive) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(1ms, 20'000, /*capacity=*/5);
+  Run(200ms, 1, /*capacity=*/5);
+  Run(1500ms, 0, /*capacity=*/5);
+  EXPECT_EQ(client.tally.refused, 0);
+}
+
 TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
   PacedClient& client = Add({kSet, kGet});
   Run(100ms, kCapacity / 2);

@@ -31,7 +31,8 @@ void Backlog::Observe(Instant now, uint64_t end, bool excused) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
   wait_ = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
   // Only the time for which its client went on sending counts, so a batch is no overload.
-  const Duration span = arrivals_.empty() ? 0ns : last_arrival_ - arrivals_.front().time;
+  const bool has_stopped = arrivals_.empty() || now >= last_arrival_ + 2 * kPause;
+  const Duration span = has_stopped ? 0ns : last_arrival_ - arrivals_.front().time;
   const Duration wait = overflows(now) ? kWaitMax : std::min(span, kWaitMax);
   const bool has_stalled = std::exchange(stall_count_, lane_.stall_count) != lane_.stall_count;
   standing_.Observe(now, excused || (has_stalled && wait < kWaitMax) ? 0ns : wait);
