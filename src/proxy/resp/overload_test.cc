@@ -222,10 +222,10 @@ TEST_F(OverloadTest, ABatchIsNotRefusedHoweverLongItTakes) {
 }
 
 TEST_F(OverloadTest, NorIsOneThatTookAWhileToArrive) {
-  PacedClient& client = Add({kSet, kGet});
-  Run(1ms, 20'000, /*capacity=*/5);
-  Run(200ms, 1, /*capacity=*/5);
-  Run(1500ms, 0, /*capacity=*/5);
+  PacedClient& client = Add({"SET p {}\n", "EXISTS p {}\n"});
+  client.Send(rig.loop.now(), 10'000);
+  RunAtDistance(client, 150ms, 1, {2});
+  RunAtDistance(client, 1500ms, 0, {2});
   EXPECT_EQ(client.tally.refused, 0);
 }
 

@@ -17,6 +17,7 @@ constexpr size_t kExcessCountMax = 1 << 18;
 
 void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
   const Instant arrived = now - age;
+  flows_until_ = now + 2 * kPause;
   last_arrival_ = std::max(last_arrival_, arrived);
   if (!arrivals_.empty() && end <= arrivals_.back().end) return;
   if (!arrivals_.empty() &&
@@ -30,11 +31,12 @@ void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
 void Backlog::Observe(Instant now, uint64_t end, bool excused) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
   wait_ = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
-  // Only the time for which its client went on sending counts, so a batch is no overload.
-  const bool has_stopped = arrivals_.empty() || now >= last_arrival_ + 2 * kPause;
-  const Duration span = has_stopped ? 0ns : last_arrival_ - arrivals_.front().time;
-  const Duration wait = overflows(now) ? kWaitMax : std::min(span, kWaitMax);
   const bool has_stalled = std::exchange(stall_count_, lane_.stall_count) != lane_.stall_count;
+  if (has_stalled) flows_until_ = now + kPause;
+  // Only the time for which its client went on sending counts, so a batch is no overload.
+  const Duration span =
+      arrivals_.empty() || now >= flows_until_ ? 0ns : last_arrival_ - arrivals_.front().time;
+  const Duration wait = overflows(now) ? kWaitMax : std::min(span, kWaitMax);
   standing_.Observe(now, excused || (has_stalled && wait < kWaitMax) ? 0ns : wait);
   if (!standing_.active(now)) return;
   lane_.overload.Activate(now);

@@ -70,6 +70,7 @@ class Backlog {
   Fifo<Arrival> arrivals_;
   Duration wait_{};  // Of the last command.
   Instant last_arrival_;
+  Instant flows_until_;  // Until then, its client may still be sending.
   Instant overflows_until_;
   Instant full_until_;
   rpc::Overload standing_;  // It only observes.
