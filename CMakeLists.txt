@@ -72,6 +72,8 @@ if(WEIR_TESTS)
   target_link_libraries(control_test PRIVATE weir_planner)
   weir_module(testing/sim weir_client weir_control weir_owner weir_replica CLI11::CLI11)
   weir_program(weir-sim src/testing/sim/main.cc weir_sim)
+  # One storm runs a Redis port.
+  target_link_libraries(sim_test PRIVATE weir_resp)
   weir_module(testing/fuzz weir_backup weir_sim weir_memory_node weir_resp weir_local)
   set_source_files_properties(src/testing/fuzz/releases.cc PROPERTIES
                               COMPILE_DEFINITIONS WEIR_SOURCE="${PROJECT_SOURCE_DIR}/src")

@@ -26,6 +26,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Lookup paths](lookup-paths.md)
 - [Which replica serves a read](choosing-a-replica.md)
 - [The GETs of one key in a deep pipeline](ordering-reads.md)
+- [Commands that wait for each other](dependent-commands.md)
 - [Cold reads](cold-reads.md)
 - [Writes beside a flood of cold lookups](cold-floods.md)
 - [Which replica answers a cold lookup](declining-cold-lookups.md)

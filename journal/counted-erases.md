@@ -1,5 +1,7 @@
 # Counting a DEL beside its commit
 
+**The quick way that this page describes is gone since release 0.3.0.** A `DEL` reads its key and then commits. [The last section](#whether-to-bring-it-back) says why it stays so.
+
 ## The problem
 
 Redis's `DEL` says whether its key was there. The owner read the key, and only then logged the erase with that outcome, so a `DEL` took two round trips
@@ -45,3 +47,15 @@ A number below the client's own floor now counts as done. One below the horizon 
 ## Its end
 
 Release 0.3.0 took this out again, as it [gave `UNKNOWN` without a fault](bugs/cold-deletes-end-unknown.md).
+
+## Whether to bring it back
+
+A trace of two proxies on 20 + 40 machines gave medians of 30 ms for a `DEL`, 22 for a `SET` and 19 for a `GET`. A `DEL` was the oldest unanswered command of its connection 52% of the time.
+A `SET`'s reply left after 66 ms, and 71% were late. Had it waited only for the `SET`s ahead of it, that would have been 50 ms and 49%.
+
+The 8 ms are one trip to a replica, with no idle turn. So only logging before the count is known can save them. Neither way was built.
+
+| Option | Why not |
+| --- | --- |
+| The open outcome again | A logged `DEL` cannot get `BUSY`, so a cold read on a slow disk must wait without limit or end as `UNKNOWN`. A damaged or disputed key is erased and gets `UNKNOWN`. An absent key gets a tombstone, and shows in the feed. |
+| Log the erase as an intent, answer once that has committed and the key is read, and close it afterwards | It keeps every promise: the owner can still refuse, and its successor reads the key and completes it. But each `DEL` takes two entries and a lock, and every freeze would meet locks. |

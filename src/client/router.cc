@@ -85,7 +85,7 @@ class LoopRouter final : public Router {
         allowance_(std::move(allowance)),
         dispatcher_(loop, addresses, shedding),
         writes_(loop, dispatcher_, origin),
-        reads_(loop, dispatcher_),
+        reads_(loop, dispatcher_, writes_.client()),
         answer_timer_(loop, [this] {
           for (Task& answer : std::exchange(answers_, {})) answer();
         }) {}
@@ -109,20 +109,34 @@ class LoopRouter final : public Router {
   }
 
   void Write(std::span<const Operation> steps, Completion& to, uint64_t tag) override {
+    WriteInOrder(steps, /*is_marked=*/false, to, tag);
+  }
+
+  bool keeps_order() const override { return dispatcher_.locator().level() >= wire::kOrderLevel; }
+
+  Ticket WriteInOrder(std::span<const Operation> steps, bool is_marked, Completion& to,
+                      uint64_t tag) override {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
     const Status* refusal = validity.ok() ? RefusalOfCall(size, LikelyHomeOf(steps)) : &validity;
-    if (refusal == nullptr) return writes_.Start(steps, {*allowance_, size}, to, tag);
+    if (refusal == nullptr) return writes_.Start(steps, {*allowance_, size}, to, tag, is_marked);
     AnswerLater([&to, tag, status = *refusal] { to.OnWritten(tag, status, {}); });
+    return kNoTicket;
   }
 
   void Read(std::string_view key, bool presence_only, Completion& to, uint64_t tag) override {
-    if (const Status* refusal =
-            key.size() > kKeySizeMax ? &wire::kLongKey : RefusalOfCall(key.size(), key)) {
-      return AnswerLater([&to, tag, status = *refusal] { to.OnRead(tag, status, {}, {}); });
-    }
+    if (RefusesLookup(key, to, tag)) return;
     static_assert(Reads::IsSmall<wire::Get, LookupEnd>());
     reads_.Ask(key, wire::Get{.presence_only = presence_only, .party = reads_.party()},
+               LookupEnd{{*allowance_, key.size()}, to, tag});
+  }
+
+  void ReadInOrder(std::string_view key, bool presence_only, const ReadOrder& order, Completion& to,
+                   uint64_t tag) override {
+    if (RefusesLookup(key, to, tag)) return;
+    reads_.Ask(key,
+               wire::Get{.at = order.mark, .presence_only = presence_only, .party = reads_.party()},
+               {writes_.NumberForRead(), PrecedenceOf(order)},
                LookupEnd{{*allowance_, key.size()}, to, tag});
   }
 
@@ -140,6 +154,16 @@ class LoopRouter final : public Router {
   }
 
   void Scan(const ScanQuery& query, ScanCallback done) override {
+    StartScan(query, {}, nullptr, std::move(done));
+  }
+
+  void ScanInOrder(const ScanQuery& query, const ReadOrder& order, wire::Stamp& read_at,
+                   ScanCallback done) override {
+    StartScan(query, order, &read_at, std::move(done));
+  }
+
+  void StartScan(const ScanQuery& query, const ReadOrder& order, wire::Stamp* read_at,
+                 ScanCallback done) {
     Bounds interval = IntervalOf(query.start, query.end);
     SnapshotId id;
     Status status = query.snapshot ? id.Parse(*query.snapshot) : Status{};
@@ -153,7 +177,7 @@ class LoopRouter final : public Router {
     Allowance::Share share(*allowance_, SizeOf(interval));
     reads_
         .Add<client::Scan>(std::move(interval), query, id.number, std::move(share), std::move(done))
-        .Start();
+        .Start(PrecedenceOf(order), read_at);
   }
 
   void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) override {
@@ -202,6 +226,19 @@ class LoopRouter final : public Router {
   const wire::Stamp& read_at() const override { return callbacks_.read_at(); }
 
  private:
+  bool RefusesLookup(std::string_view key, Completion& to, uint64_t tag) {
+    const Status* refusal =
+        key.size() > kKeySizeMax ? &wire::kLongKey : RefusalOfCall(key.size(), key);
+    if (refusal != nullptr)
+      AnswerLater([&to, tag, status = *refusal] { to.OnRead(tag, status, {}, {}); });
+    return refusal != nullptr;
+  }
+
+  std::unique_ptr<Precedence> PrecedenceOf(const ReadOrder& order) {
+    if (!order.at_end && order.after.empty()) return nullptr;
+    return std::make_unique<Precedence>(writes_, order.after);
+  }
+
   // For a scan that wants no row, but must still tell whether its snapshot is gone.
   void CheckOpen(const SnapshotId& id, ScanCallback done) {
     const Bounds& all = id.interval;

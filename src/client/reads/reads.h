@@ -4,9 +4,11 @@
 
 #include "client/feed/feed_order.h"
 #include "client/reads/freeze_gate.h"
+#include "client/reads/precedence.h"
 #include "client/routing/dispatcher.h"
 #include "common/base/kept_bytes.h"
 #include "common/base/slab.h"
+#include "protocol/wire/ordered_calls.h"
 
 namespace weir::client {
 
@@ -23,8 +25,15 @@ class Reads {
     uint32_t place_ = 0;
   };
 
-  Reads(io::Loop& loop, Dispatcher& dispatcher)
-      : loop_(loop), dispatcher_(dispatcher), freeze_gate_(loop) {}
+  // Of a lookup or a page.
+  struct Order {
+    uint64_t issue = 0;                      // Of a lookup: see wire::Issue.
+    std::unique_ptr<Precedence> precedence;  // With one, it is served at the end of the log.
+  };
+
+  // `client` is that of the writes among which reads may have an order.
+  Reads(io::Loop& loop, Dispatcher& dispatcher, uint64_t client = 0)
+      : loop_(loop), dispatcher_(dispatcher), client_(client), freeze_gate_(loop) {}
 
   template <class Kind, class... Args>
   Kind& Add(Args&&... args) {
@@ -44,6 +53,17 @@ class Reads {
   template <class Request, class Callback>
   void Ask(std::string_view key, Request request, Callback done) {
     dispatcher_.Start(Add<Asked<Request, Callback>>(key, std::move(request), std::move(done)));
+  }
+  template <class Request, class Callback>
+  void Ask(std::string_view key, Request request, Order order, Callback done) {
+    Question<Request>& asked =
+        order.precedence
+            ? Add<Following<Request, Callback>>(key, std::move(request), std::move(done),
+                                                std::move(order.precedence))
+            : Add<Asked<Request, Callback>>(key, std::move(request), std::move(done));
+    asked.set_issue(order.issue);
+    has_orders_ |= order.issue != 0;
+    dispatcher_.Start(asked);
   }
 
   // Whether Ask() would need no allocation for a short key.
@@ -94,6 +114,9 @@ class Reads {
 
   template <class Request>
   class Question : public Job, public PendingCall {
+   public:
+    void set_issue(uint64_t issue) { issue_ = issue; }
+
    protected:
     using Result = rpc::Result<typename Request::Reply>;
 
@@ -113,12 +136,18 @@ class Reads {
     }
 
     virtual void Report(const Result& result, Link* link) = 0;
+    virtual Precedence* precedence() { return nullptr; }
 
    private:
     static constexpr bool kIsLookup = std::is_same_v<Request, wire::Get>;
 
-    bool Prepare(Link& /*link*/, Needs& needs) override {
+    bool Prepare(Link& link, Needs& needs) override {
+      if ((!kIsLookup || issue_ != 0) && precedence()) {
+        needs.follows_all = true;
+        return precedence()->MaySendTo(link);
+      }
       if constexpr (kIsLookup) {
+        if (issue_ != 0 && request_.at != wire::kLatest) return true;
         needs = {.kind = Frame::Kind::kLookups,
                  .size = key_.size() + (request_.presence_only ? 0 : reads_.likely_value_size_)};
       }
@@ -128,7 +157,8 @@ class Reads {
     rpc::Caller::CallId SendBatch(Frame& frame) override {
       if constexpr (kIsLookup) {
         return reads_.dispatcher_.SendBatch<Question>(
-            frame, wire::GetBatch{}, [](const Question& question) -> wire::GetBatch::Item {
+            frame, wire::GetBatch{.issue = {FirstIssueIn(frame)}},
+            [](const Question& question) -> wire::GetBatch::Item {
               const wire::Get& get = question.request_;
               return {get.key, get.party.value, get.at, get.unchanged, get.presence_only};
             });
@@ -136,10 +166,31 @@ class Reads {
       return 0;
     }
 
+    wire::Issue FirstIssueIn(const Frame& frame) const {
+      if (!reads_.has_orders_) return {};
+      uint64_t first = UINT64_MAX;
+      for (const PendingCall* call : frame.calls) {
+        const uint64_t issue = static_cast<const Question*>(call)->issue_;
+        if (issue != 0) first = std::min(first, issue);
+      }
+      return first == UINT64_MAX ? wire::Issue() : wire::Issue{reads_.client_, first};
+    }
+
     rpc::Caller::CallId Send(rpc::Caller& caller, rpc::Sheddable sheddable) override {
       const auto done = [this](const Result& result) {
         OnResult(reads_.dispatcher_.Answered(*this, result.code), result);
       };
+      if constexpr (kIsLookup) {
+        if (issue_ != 0) {
+          const std::string after = precedence() ? precedence()->Numbers() : "";
+          const wire::OrderedGet call{
+              request_, {reads_.client_, issue_}, precedence() != nullptr, after};
+          return caller.Call(call, done, this, sheddable);
+        }
+      } else if constexpr (std::is_same_v<Request, wire::Scan>) {
+        if (precedence())
+          request_.order = {wire::Scan::Order{reads_.client_, precedence()->Numbers()}};
+      }
       return caller.Call(request_, done, this, sheddable);
     }
 
@@ -159,6 +210,7 @@ class Reads {
     void OnResult(Link& link, const Result& result) {
       Dispatcher& dispatcher = reads_.dispatcher_;
       if (!result.ok() && !IsFinal(result.code) && !LostPosition(result.code) && !MetLock(result)) {
+        if (result.code == rpc::Code::kOutOfOrder && precedence()) precedence()->OnOutOfOrder();
         return dispatcher.Retry(*this, result.code, result.detail);
       }
       dispatcher.Finish(*this);
@@ -168,12 +220,12 @@ class Reads {
       }
       if constexpr (std::is_same_v<Request, wire::Unpin>) {
         // The attempt in doubt may be what removed the pin.
-        if (result.ok() && uncertain_) return End({.reply = {result.reply.bounds, true}}, &link);
+        if (result.ok() && is_uncertain_) return End({.reply = {result.reply.bounds, true}}, &link);
       }
       End(result, &link);
     }
 
-    void OnUncertain() override { uncertain_ = true; }
+    void OnUncertain() override { is_uncertain_ = true; }
 
     bool LostPosition(rpc::Code code) const {
       if (code != rpc::Code::kExpired) return false;
@@ -201,12 +253,12 @@ class Reads {
 
     Reads& reads_;
     Request request_;
-    bool uncertain_ = false;  // An attempt may have taken effect unanswered.
+    uint64_t issue_ = 0;
     KeptBytes<48> key_bytes_;
   };
 
   template <class Request, class Callback>
-  class Asked final : public Question<Request> {
+  class Asked : public Question<Request> {
    public:
     Asked(Reads& reads, std::string_view key, Request&& request, Callback&& done)
         : Question<Request>(reads, key, std::move(request)), done_(std::move(done)) {}
@@ -222,6 +274,20 @@ class Reads {
     Callback done_;
   };
 
+  template <class Request, class Callback>
+  class Following final : public Asked<Request, Callback> {
+   public:
+    Following(Reads& reads, std::string_view key, Request&& request, Callback&& done,
+              std::unique_ptr<Precedence> precedence)
+        : Asked<Request, Callback>(reads, key, std::move(request), std::move(done)),
+          precedence_(std::move(precedence)) {}
+
+   private:
+    Precedence* precedence() override { return precedence_.get(); }
+
+    const std::unique_ptr<Precedence> precedence_;
+  };
+
   // The likely size follows a larger value at once, and smaller ones slowly.
   void NoteValue(std::string_view value) {
     likely_value_size_ = std::max(value.size(), likely_value_size_ - likely_value_size_ / 32);
@@ -229,6 +295,8 @@ class Reads {
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
+  const uint64_t client_;
+  bool has_orders_ = false;
   FreezeGate freeze_gate_;
   FeedOrder feed_order_;
   size_t likely_value_size_ = 4 * kKiB;  // It limits a batch of lookups.

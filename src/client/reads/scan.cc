@@ -46,12 +46,14 @@ Scan::Scan(Reads& reads, Bounds interval, const ScanQuery& query, uint64_t pin,
       pin_(pin),
       sink_(query.sink) {}
 
-void Scan::Start() {
+// Once the first page has come, the writes that it follows have committed.
+void Scan::Start(std::unique_ptr<Precedence> precedence, wire::Stamp* read_at) {
+  read_at_ = read_at;
   const RouteMap::Entry& route = reads_.locator().routes().Find(interval_.start);
-  if (pin_ == 0 && unlimited() && route != nullptr && !IsInside(route->range.bounds))
+  if (!precedence && pin_ == 0 && unlimited() && route != nullptr && !IsInside(route->range.bounds))
     return Widen();
   pieces_.push_back({interval_, wire::kLatest});
-  Ask(pieces_.begin());
+  Ask(pieces_.begin(), std::move(precedence));
 }
 
 bool Scan::IsEndedBy(size_t next_row_count) const {
@@ -96,11 +98,12 @@ void Scan::Cut(Place piece) {
   piece->guessed = true;
 }
 
-void Scan::Ask(Place piece) {
+void Scan::Ask(Place piece, std::unique_ptr<Precedence> precedence) {
   piece->state = Piece::State::kAsked;
   const uint64_t limit = limit_ - row_count_;
   reads_.Ask(LeadingKey(piece->bounds, reverse_),
              wire::Scan{piece->bounds, limit, reverse_, piece->at, pin_, party_},
+             {.precedence = std::move(precedence)},
              reading_.Guard([this, piece, limit](const auto& result, Link* /*link*/) {
                OnPage(piece, limit, result);
              }));
@@ -123,6 +126,8 @@ void Scan::OnPage(Place piece, uint64_t limit, const rpc::Result<Page>& result) 
     return snapshot_->AwaitClocks();
   }
   piece->state = Piece::State::kRead;
+  if (read_at_ != nullptr && pin_ == 0 && piece->at == wire::kLatest && IsInside(page.bounds))
+    *read_at_ = page.at;
 
   if (pin_ != 0 || piece->at != wire::kLatest) {
     if (page.rest == piece->bounds) return StartOver();  // The owner made no progress.
@@ -191,6 +196,7 @@ void Scan::Widen() {
 
 void Scan::OnSnapshot(Status status) {
   if (!status.ok()) return End(status);
+  if (read_at_ != nullptr) *read_at_ = {};
   share_.Shrink(std::exchange(kept_size_, 0));
   pages_.clear();
   rows_.clear();

@@ -21,7 +21,8 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   Scan(Reads& reads, Bounds interval, const ScanQuery& query, uint64_t pin, Allowance::Share share,
        ScanCallback done);
 
-  void Start();
+  // See Submitter::ScanInOrder().
+  void Start(std::unique_ptr<Precedence> precedence = nullptr, wire::Stamp* read_at = nullptr);
 
  private:
   using Page = wire::Scan::Reply;
@@ -46,7 +47,7 @@ class Scan final : public Reads::Job, Snapshot::Reader {
 
   void AskMore();
   void Cut(Place piece);
-  void Ask(Place piece);
+  void Ask(Place piece, std::unique_ptr<Precedence> precedence = nullptr);
   void OnPage(Place piece, uint64_t limit, const rpc::Result<Page>& result);
   void Measure(const Piece& piece, const Page& page);
   void Deliver();
@@ -65,6 +66,7 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   RowSink* const sink_;
   const wire::ReadingParty party_ = reads_.party();
 
+  wire::Stamp* read_at_ = nullptr;
   std::optional<Snapshot> snapshot_;
   std::list<Piece> pieces_;  // In the scan's order. The first has always been asked for.
   bool reaches_end_ = true;  // The interval ends with them.

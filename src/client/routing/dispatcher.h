@@ -73,6 +73,8 @@ class Dispatcher {
   bool IsBehind(std::string_view key);
   // The call begins within this turn, together with a few others. None ends inside this.
   void Start(PendingCall& pending_call);
+  // Begins those at once.
+  void BeginFresh();
   // Sends a frame as a batch with that header. `item_of` takes each of its calls, as a Call.
   template <class Call, class Batch, class ItemOf>
   rpc::Caller::CallId SendBatch(Frame& frame, Batch batch, ItemOf item_of) {
@@ -107,11 +109,11 @@ class Dispatcher {
   }
 
   Locator& locator() { return locator_; }
+  const Locator& locator() const { return locator_; }
 
  private:
   // In dispatcher.cc: patience, routes and overload.
   bool ShedsUnderOverload(std::string_view key);
-  void BeginFresh();
   void ReviewBy(Instant deadline);
   Duration AttentiveTime() const;
   void Tick();

@@ -50,6 +50,7 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target,
   ++in_flight_count_;
   lane.expiry = std::min(lane.expiry, pending_call.started_ + pending_call.patience_.total);
 
+  while (needs.follows_all && !lane.open.empty()) Close(lane.open.front());
   Frame* const ahead = needs.before != nullptr ? needs.before->frame_ : nullptr;
   // A write in doubt must keep its number, which would grow stale among the held ones.
   const bool passes = needs.is_urgent && (ahead == nullptr || ahead->stage == Stage::kSent ||

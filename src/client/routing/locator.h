@@ -67,6 +67,7 @@ class Locator {
   void AddNodes(const std::vector<RunningNode>& nodes);
 
   MoveListener& move_listener() { return move_listener_; }
+  uint32_t level() const { return preconnector_.level(); }
   const RouteMap& routes() const { return routes_; }
   // The reference lasts until the next route is learnt.
   Path& PathOf(std::string_view key);

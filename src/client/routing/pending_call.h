@@ -55,6 +55,7 @@ class PendingCall {
   Link* in_flight_to() const { return frame_ != nullptr ? link_ : nullptr; }
   // Whether the connection has been given that attempt.
   bool is_on_its_way() const { return frame_ != nullptr && frame_->stage == Frame::Stage::kSent; }
+  uint64_t serial() const { return serial_; }
 
  protected:
   // It leaves out a long wait behind earlier calls to the lane, while those were being answered.
@@ -69,6 +70,7 @@ class PendingCall {
     size_t size = 0;                      // With its likely answer.
     const PendingCall* before = nullptr;  // Its attempt is to reach the lane first.
     bool is_urgent = false;               // It cannot wait behind other keys' calls.
+    bool follows_all = false;             // All earlier attempts are to reach the lane first.
   };
 
   explicit PendingCall(Patience patience) : patience_(patience) {}
@@ -105,6 +107,7 @@ class PendingCall {
   bool is_spent_ : 1 = false;
   // Prepare() may set it as it fails. No review then looks at it until Dispatcher::Unpark().
   bool is_parked_ : 1 = false;
+  bool is_uncertain_ : 1 = false;  // Of a read: an attempt may have taken effect unanswered.
 
  private:
   friend class Dispatcher;

@@ -16,7 +16,9 @@ void Preconnector::Watch() {
   asked_.insert(&link);
   link.line().Aside(wire::Roster{}, [this, &link](const auto& result) {
     asked_.erase(&link);
-    if (result.ok()) Greet(result.reply.nodes);
+    if (!result.ok()) return;
+    level_ = std::max(level_, result.reply.level.value);
+    Greet(result.reply.nodes);
   });
 }
 

@@ -21,6 +21,8 @@ class Preconnector {
   // Called every few milliseconds while anything is in flight, and when a node has answered a
   // probe.
   void Watch();
+  // The cluster's, as far as it has heard.
+  uint32_t level() const { return level_; }
 
  private:
   void Greet(const std::vector<RunningNode>& nodes);
@@ -28,6 +30,7 @@ class Preconnector {
   io::Loop& loop_;
   Links& links_;
   Instant next_question_;
+  uint32_t level_ = 0;
   absl::flat_hash_set<const Link*> asked_;           // They have yet to answer.
   absl::flat_hash_map<std::string, uint64_t> runs_;  // By address.
 };

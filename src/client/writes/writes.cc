@@ -8,6 +8,7 @@
 #include "common/base/kept_bytes.h"
 #include "protocol/wire/home_step.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/ordered_calls.h"
 
 namespace weir::client {
 namespace {
@@ -205,7 +206,12 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     if (demand_ == Demand::kNewNumber && !TryRenumber()) return false;
     if (spread_) GuessRecovery();
     attempt_ = ++writes_.attempt_count_;
-    needs = {Frame::Kind::kWrites, birth_.lease_period, operations_.size(), before_, in_doubt()};
+    needs = {is_marked_ ? Frame::Kind::kAlone : Frame::Kind::kWrites,
+             birth_.lease_period,
+             operations_.size(),
+             before_,
+             in_doubt(),
+             /*follows_all=*/is_marked_};
     return true;
   }
 
@@ -322,7 +328,9 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
       OnAnswer(writes_.dispatcher_.Answered(*this, result.code), result.code,
                result.ok() ? result.reply.outcomes : result.detail);
     };
-    return caller.Call(AsSingleCall(Header(), Attempt()), done, this, sheddable);
+    wire::Write call = AsSingleCall(Header(), Attempt());
+    call.is_marked = {is_marked_};
+    return caller.Call(call, done, this, sheddable);
   }
 
   wire::WriteBatch Header() const {
@@ -358,6 +366,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void OnAnswer(Link& link, Code code, std::string_view body) override {
     if (code != Code::kOk) return OnFailure(link, code, body);
     if (body == wire::kRefusedOutcomes) return EndAsRefused();
+    if (is_marked_) completion_.OnMarked(tag_, wire::Mark::Take(body).at);
     if (body.empty() && step_count_ == 1) return EndAsLogged({}, {&kApplied, 1});
     if (const auto status = wire::DecodeOutcomes(body, step_count_, writes_.outcomes_)) {
       const std::span<const Outcome> outcomes = writes_.outcomes_;
@@ -445,6 +454,7 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
     Completion& completion = completion_;
     const uint64_t tag = tag_;
     Writes& writes = writes_;
+    if (is_awaited_) writes.dispatcher_.Wake();
     share_.Return();
     if (fate_ == Fate::kUnknown) {
       bytes_.Drop();
@@ -465,6 +475,8 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   bool put_off_ = false;  // It was prolonged since its last attempt.
   const bool puts_;
   const bool is_long_;
+  bool is_marked_ : 1 = false;
+  bool is_awaited_ : 1 = false;  // By a read.
 
   uint64_t number_ = 0;
   // Its neighbours in its chain.
@@ -518,8 +530,8 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
   return EncodedSizeOf(steps) + kSizePerGroup * std::min(group_count, kGroupCountMax);
 }
 
-void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
-                   uint64_t tag) {
+Ticket Writes::Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
+                     uint64_t tag, bool is_marked) {
   // Parties share a chain, as a client that gave a write up may be back as another party.
   const uint64_t group = Hash(GroupOf(steps.front().key));
   PrefetchKey(chain_ends_, group);
@@ -527,7 +539,35 @@ void Writes::Start(std::span<const Operation> steps, Allowance::Share share, Com
   Write& write = unresolved_[place];
   write.place_ = place;
   write.group_ = group;
+  write.is_marked_ = is_marked;
   dispatcher_.Start(write);
+  // With a higher number than a later read's, it would seem to have passed that.
+  if (is_marked) dispatcher_.BeginFresh();
+  return place;
+}
+
+Writes::Reference Writes::ReferenceTo(Ticket ticket) const {
+  WEIR_CHECK(unresolved_.Has(ticket));
+  return {ticket, unresolved_[ticket].serial()};
+}
+
+Writes::Write* Writes::Find(Reference reference) const {
+  if (!unresolved_.Has(reference.place)) return nullptr;
+  Write& write = unresolved_[reference.place];
+  const bool is_it = write.serial() == reference.serial && write.fate_ != Write::Fate::kUnknown;
+  return is_it ? &write : nullptr;
+}
+
+bool Writes::MayBeFollowed(Reference reference, const Link* link) {
+  Write* const write = Find(reference);
+  if (write == nullptr || (link != nullptr && write->in_flight_to() == link)) return true;
+  write->is_awaited_ = true;
+  return false;
+}
+
+uint64_t Writes::NumberOf(Reference reference) const {
+  const Write* const write = Find(reference);
+  return write != nullptr ? write->number_ : 0;
 }
 
 void Writes::Begin(Write& write) {

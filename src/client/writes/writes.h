@@ -39,15 +39,35 @@ class Writes {
   ~Writes();
 
   // Requires steps that passed wire::Validate(), and a share of their SizeOf().
-  void Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
-             uint64_t tag);
+  Ticket Start(std::span<const Operation> steps, Allowance::Share share, Completion& to,
+               uint64_t tag, bool is_marked = false);
   static size_t SizeOf(std::span<const Operation> steps);
+
+  // For a read: all writes that are started from now on get higher numbers.
+  uint64_t NumberForRead() {
+    if (wall_time_turn_ != loop_.now()) ReadClock();
+    return last_number_ = std::max(last_number_, NumberByClock());
+  }
+  uint64_t client() const { return client_; }
+
+  // Unlike a ticket, it may outlast its write.
+  struct Reference {
+    Ticket place = 0;
+    uint64_t serial = 0;
+  };
+  Reference ReferenceTo(Ticket ticket) const;
+  // Whether it has ended, or is on its way to that lane. If not, its end wakes the dispatcher.
+  bool MayBeFollowed(Reference reference, const Link* link);
+  // 0 if it has ended.
+  uint64_t NumberOf(Reference reference) const;
 
   PatientParties& patient_parties() { return patient_parties_; }
 
  private:
   class Write;
 
+  // Null if it has ended.
+  Write* Find(Reference reference) const;
   void NoteUnknown(const Write& write);
   void ForgetUnknown(const Write& write);
   // The number that the floor must pass before a write of these steps is sent.

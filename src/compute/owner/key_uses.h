@@ -113,8 +113,14 @@ class KeyUses {
   void HoldWrite(Held request, RangeId range, const wire::Write& write, Place place, bool meets);
   // Such a write would be refused as out of order, unless it is held too.
   bool FollowsHeldWrite(const wire::Write& write) const {
-    return write.after_distance != 0 && !held_writes_.empty() &&
-           held_writes_.contains({write.client, write.number - write.after_distance});
+    return write.after_distance != 0 && Holds(write.client, write.number - write.after_distance);
+  }
+  bool Holds(uint64_t client, uint64_t number) const {
+    return !held_writes_.empty() && held_writes_.contains({client, number});
+  }
+  // For a read that follows a held write. It too waits only for its turn.
+  void HoldRead(Held request, RangeId range) {
+    Enqueue({.request = std::move(request), .range = range, .needs_witnesses = false});
   }
 
  private:

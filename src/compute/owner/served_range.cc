@@ -13,6 +13,7 @@ namespace {
 using rpc::Code;
 
 constexpr size_t kWaitingReadSize = kKiB;
+constexpr size_t kSearchedSizeMax = 48 * kKiB;
 
 Counter lookups("weir_owner_lookups_total", "Lookups served by owners");
 Counter pages("weir_owner_scan_pages_total", "Pages of scans served by owners");
@@ -76,34 +77,36 @@ bool ServedRange::RefuseIfForeign(To to, wire::Stamp at) {
 }
 
 template <class To, class Request>
-Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds, Pass pass) {
+Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds, Pass pass,
+                                             LookupOrder order) {
   std::string key;
   if constexpr (requires { request.key; }) key = request.key;
-  return [this, &replies = lane_.replies, to, pass, request = std::move(request),
+  return [this, &replies = lane_.replies, to, pass, order, request = std::move(request),
           bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
     if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
       return replies.Fail(to, Code::kRetry, "the range's time or a lock held the read up");
     }
     if constexpr (requires { request.key; }) request.key = key;
     if constexpr (std::same_as<Request, wire::Get>) {
-      Serve(to, request, Hash(key), pass);
+      Serve(to, request, Hash(key), order, pass);
     } else {
+      std::ignore = order;
       Serve(to, request, pass);
     }
   };
 }
 
 template <class To, class Request>
-void ServedRange::AwaitLocks(To to, const Request& request, Demand demand, Pass pass) {
+void ServedRange::AwaitLocks(To to, const Request& request, Demand demand, Pass pass,
+                             LookupOrder order) {
   const size_t size = kWaitingReadSize + Encoded(request).size();
   if (!lane_.reads_memory.HasRoom(size))
     return lane_.replies.Fail(to, Code::kBusy, "too many reads are waiting");
   demand.rank = lane_.loop.WallTime();
-  Locks::Detach(locks().Await(
-      demand, [memory = Quota::Charge(lane_.reads_memory, size),
-               again = ServingAgain(to, request, log_.range().bounds, pass)](bool is_free) mutable {
-        again(is_free);
-      }));
+  Locks::Detach(
+      locks().Await(demand, [memory = Quota::Charge(lane_.reads_memory, size),
+                             again = ServingAgain(to, request, log_.range().bounds, pass, order)](
+                                bool is_free) mutable { again(is_free); }));
 }
 
 void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
@@ -122,7 +125,9 @@ Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Item to) {
     const wire::LookupBatch::Item asked = result.asked();
     const wire::Get request{.key = asked.key, .presence_only = asked.presence_only};
     if (!log_.range().bounds.Contains(request.key)) return lane_.replies.Fail(to, Code::kRetry);
-    time_.ReachAndCommit(result.reply.deadline, ServingAgain(to, request, log_.range().bounds));
+    time_.ReachAndCommit(result.reply.deadline,
+                         ServingAgain(to, request, log_.range().bounds, Pass::kSecond,
+                                      {.is_passed = result.is_ordered}));
   };
 }
 
@@ -135,10 +140,18 @@ Reads<wire::Lookup>::Done ServedRange::CheckingUnexpired(Item to) {
   };
 }
 
-void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass) {
+void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, LookupOrder order,
+                        Pass pass) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   if (request.at == wire::kLatest && locks().Hides(request.key))
-    return AwaitLocks(to, request, {.keys = {{.key = request.key}}}, pass);
+    return AwaitLocks(to, request, {.keys = {{.key = request.key}}}, pass, order);
+  const bool is_ordered = order.issue.client != 0;
+  if (is_ordered && request.at == wire::kLatest) {
+    order.is_passed = order.is_passed || MayBePassed(log_, order.issue, request.party.value, hash);
+    const Position mark = order.at_end ? writes_.keys().recent_keys().MarkOf(hash) : 0;
+    if (mark > log_.commit() && !log_.state().secondary.follows())
+      return ServeAtEnd(to, request, mark, order);
+  }
   lookups.Add();
   ++lane_.totals.reads;
   load_.CountRead(request.key);
@@ -155,23 +168,72 @@ void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Pass p
   }
   if (at != 0) log_.KeepReadable(at);
   Reads<wire::Lookup>::Recipient recipient = to;
-  if (request.unchanged) {
+  const bool must_be_fresh = request.unchanged || (order.at_end && request.at != wire::kLatest);
+  if (must_be_fresh) {
     if (time_.has_deadlines() || log_.state().time != 0) recipient = CheckingUnexpired(to);
   } else if (time_.has_deadlines() && pass == Pass::kFirst && request.at == wire::kLatest) {
     recipient = CheckingDeadline(to);
   }
-  queues_.lookups.Start(
-      log_,
-      {.point = {.at = at},
-       .key = request.key,
-       .presence_only = request.presence_only,
-       .slack = writes_.SlackOf(hash)},
-      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo,
-      std::move(recipient), lane_.replies.SessionOf(to));
+  queues_.lookups.Start(log_,
+                        {.point = {.at = at},
+                         .key = request.key,
+                         .presence_only = request.presence_only,
+                         .slack = writes_.SlackOf(hash)},
+                        request.at == wire::kLatest || must_be_fresh ? Confirm::kYes : Confirm::kNo,
+                        std::move(recipient), lane_.replies.SessionOf(to), {},
+                        order.is_passed ? LookupOrder::Stamp::kNever
+                        : is_ordered    ? LookupOrder::Stamp::kUnlessPassed
+                                        : LookupOrder::Stamp::kAlways);
+}
+
+// The key is the same from the end of that record to the end of the log. Usually the record has its
+// value, and no replica need be asked.
+void ServedRange::ServeAtEnd(Item to, wire::Get request, Position mark, LookupOrder order) {
+  const log::Record record = log_.RecordAt(mark);
+  request.at = {log_.epoch(), record.end().position};
+  const std::optional<log::Mutation> write =
+      record.bytes().size() <= kSearchedSizeMax ? LastWriteIn(record, request.key) : std::nullopt;
+  const bool is_known = write && write->deadline == 0;
+  const size_t size =
+      kWaitingReadSize + request.key.size() + (is_known ? write->value.value_or("").size() : 0);
+  if (!lane_.reads_memory.HasRoom(size))
+    return lane_.replies.Fail(to, Code::kBusy, "too many reads are waiting");
+  Quota::Charge memory(lane_.reads_memory, size);
+  if (!is_known) {
+    log_.KeepReadable(request.at.position);
+    return log_.AfterCommit(
+        [memory = std::move(memory),
+         again = ServingAgain(to, request, log_.range().bounds, Pass::kFirst, order)](
+            bool committed) mutable { again(committed); });
+  }
+  lookups.Add();
+  ++lane_.totals.reads;
+  load_.CountRead(request.key);
+  wire::Get::Reply reply{.value = write->value, .at = order.is_passed ? wire::Stamp() : request.at};
+  if (request.presence_only && reply.value)
+    reply.omitted_size = std::exchange(*reply.value, "").size();
+  Replicator::Waiter answer = [&replies = lane_.replies, to, memory = std::move(memory),
+                               body = Encoded(reply)](bool may) {
+    may ? replies.Succeed(to, body) : replies.Fail(to, Code::kRetry, "the range has no quorum");
+  };
+  log_.AfterCommit(
+      [this, round = log_.NextRound(), answer = std::move(answer)](bool committed) mutable {
+        committed ? log_.AfterRound(round, std::move(answer)) : answer(false);
+      });
 }
 
 void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   using Confirm = Reads<wire::ReadRows>::Confirm;
+  if (request.order.value && log_.commit() < log_.appended()) {
+    wire::Scan plain = request;
+    plain.order = {};
+    const size_t size = kWaitingReadSize + Encoded(plain).size();
+    if (!lane_.reads_memory.HasRoom(size))
+      return lane_.server.Fail(to, Code::kBusy, "too many reads are waiting");
+    return log_.AfterCommit([memory = Quota::Charge(lane_.reads_memory, size),
+                             again = ServingAgain(to, std::move(plain), log_.range().bounds, pass)](
+                                bool committed) mutable { again(committed); });
+  }
   pages.Add();
   ++lane_.totals.reads;
   if (RefuseIfForeign(to, request.at)) return;

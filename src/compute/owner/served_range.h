@@ -39,7 +39,8 @@ class ServedRange {
   void Serve(const wire::IntentCall& ask) { writes_.coordinator().OnAsked(ask); }
   // A read that might show a key past its deadline is served again, once the time has committed.
   enum class Pass : bool { kFirst, kSecond };
-  void Serve(Item to, const wire::Get& request, uint64_t hash, Pass pass = Pass::kFirst);
+  void Serve(Item to, const wire::Get& request, uint64_t hash, LookupOrder order,
+             Pass pass = Pass::kFirst);
   void Serve(Requester to, const wire::Scan& request, Pass pass = Pass::kFirst);
   void Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass = Pass::kFirst);
   void Serve(rpc::ReplyTo to, const wire::Release& request);
@@ -95,14 +96,17 @@ class ServedRange {
   // True if the hold has been refused, or now waits.
   bool MeetsLocks(rpc::ReplyTo to, const wire::Hold& request);
   void ExpireOnceConfirmed(rpc::ReplyTo to);
+  // For a lookup whose key may have a write that commits at `mark`.
+  void ServeAtEnd(Item to, wire::Get request, Position mark, LookupOrder order);
   Reads<wire::Lookup>::Done CheckingDeadline(Item to);
   Reads<wire::Lookup>::Done CheckingUnexpired(Item to);
   // The range must still have these bounds then.
   template <class To, class Request>
-  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds, Pass pass = Pass::kSecond);
+  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds, Pass pass = Pass::kSecond,
+                                  LookupOrder order = {});
   // Serves the read again once no lock hides its keys.
   template <class To, class Request>
-  void AwaitLocks(To to, const Request& request, Demand demand, Pass pass);
+  void AwaitLocks(To to, const Request& request, Demand demand, Pass pass, LookupOrder order = {});
 
   Lane& lane_;
   LaneQueues& queues_;

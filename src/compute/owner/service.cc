@@ -55,6 +55,9 @@ struct ItemRequester : Item {
   Instant noted = Instant::min();  // As in Requester.
 };
 
+wire::ReadingParty PartyOf(const auto& read) { return read.party; }
+wire::ReadingParty PartyOf(const wire::OrderedGet& read) { return read.get.party; }
+
 size_t CountWrites(wire::OwnerCall type, std::string_view fields) {
   size_t count = type == wire::Write::kType ? 1 : 0;
   if (WithShortLists<wire::WriteBatch> call;
@@ -83,7 +86,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<WithShortLists<wire::Write>, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin,
           wire::Unpin, wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
     Offer<WithShortLists<wire::WriteBatch>, wire::GetBatch>(rpc::Audience::kAll);
-    Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
+    Offer<wire::Cursor, wire::Vouch, wire::OrderedGet>(rpc::Audience::kAll);
     Offer<wire::PreparePurge, wire::RecallCommit, wire::RecallUses>(rpc::Audience::kTrusted);
     Offer<wire::EnterPhase, wire::LoadRows>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
@@ -91,8 +94,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
     Offer<wire::Cover, wire::HotKeys, wire::IntentBatch>(rpc::Audience::kTrusted);
     Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
-    lane_.server.Bound<wire::Get, wire::GetBatch, wire::Scan, wire::PollFeed, wire::ReadFeed>(
-        loop, lane_.options.shares.connections);
+    lane_.server.Bound<wire::Get, wire::OrderedGet, wire::GetBatch, wire::Scan, wire::PollFeed,
+                       wire::ReadFeed>(loop, lane_.options.shares.connections);
     lane_.server.ShedUnderOverload(loop, [this](uint8_t type, std::string_view fields) {
       const size_t count = CountWrites(wire::OwnerCall{type}, fields);
       CountRefusal(Refusal::kLane, count);
@@ -230,8 +233,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   template <class To, class Request>
   bool Passes(To& to, const Request& request, std::span<ServedRange* const> ranges,
               const KeyUses::Keys& keys) {
-    if (request.party.value == wire::kBystander) return true;
-    const Sender sender = KeyUses::SenderOf(request.party);
+    if (PartyOf(request).value == wire::kBystander) return true;
+    const Sender sender = KeyUses::SenderOf(PartyOf(request));
     if (std::ranges::any_of(
             ranges, [&](ServedRange* range) { return !range->uses().HasNotedRead(to.noted); })) {
       if (RefuseIfReserved(to, ranges, keys, sender)) return false;
@@ -251,6 +254,21 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     });
     if (behind != ranges.end()) (*behind)->uses().AwaitCommit(Keep(to, request));
     return behind == ranges.end();
+  }
+
+  // Of a read that names those writes. False if it must wait, or was refused.
+  template <class To, class Request>
+  bool Follows(To to, const Request& request, ServedRange& range, uint64_t client,
+               std::string_view numbers) {
+    if (numbers.size() > wire::kFollowedCountMax * sizeof(Fixed64)) {
+      lane_.replies.Fail(to, Code::kInvalid, "the read follows too many writes");
+      return false;
+    }
+    if (HasBlindWrites(range.log(), client, numbers)) return true;
+    FollowsHeldWrite(lane_.key_uses, client, numbers)
+        ? lane_.key_uses.HoldRead(Keep(to, request), range.log().range().id)
+        : lane_.replies.Fail(to, Code::kOutOfOrder);
+    return false;
   }
 
   template <class To>
@@ -315,8 +333,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(Requester to, const wire::GetBatch& batch) {
     rpc::Guard* const guard = lane_.server.GuardOf(to);
     Open(to, batch, arrived_gets_, [&](Item item, const auto& get, uint64_t hash) {
-      const wire::Get request{get.key, get.at, get.unchanged, get.presence_only, {get.party}};
-      if (!RefuseIfDenied(item, guard, request)) Take({item}, request, hash);
+      const wire::OrderedGet request{
+          {get.key, get.at, get.unchanged, get.presence_only, {get.party}},
+          get.at == wire::kLatest ? batch.issue.value : wire::Issue()};
+      if (!RefuseIfDenied(item, guard, request.get)) Take({item}, request, hash);
     });
   }
 
@@ -337,16 +357,17 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(Requester to, const WithShortLists<wire::Write>& call) {
     Handle(ItemRequester{lane_.replies.Open(to, wire::Write::kType, 1)}, call.request);
   }
-  void Handle(Requester to, const wire::Get& request) {
+  void Handle(Requester to, const wire::Get& request) { Handle(to, wire::OrderedGet{request}); }
+  void Handle(Requester to, const wire::OrderedGet& request) {
     Handle(ItemRequester{lane_.replies.Open(to, wire::Get::kType, 1)}, request);
   }
   void Handle(ItemRequester to, const wire::Write& request) {
     BeginLocating(1);
     Take(to, request, Hash(wire::FirstKeyOf(request.operations)));
   }
-  void Handle(ItemRequester to, const wire::Get& request) {
+  void Handle(ItemRequester to, const wire::OrderedGet& request) {
     BeginLocating(1);
-    Take(to, request, Hash(request.key));
+    Take(to, request, Hash(request.get.key));
   }
 
   void Handle(ItemRequester to, const wire::IntentBatch::Item& request) {
@@ -385,14 +406,18 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     range->Serve(write);
   }
 
-  void Take(ItemRequester to, const wire::Get& request, uint64_t hash) {
-    if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
-    ServedRange* range = Locate(to, request, {request.key});
+  void Take(ItemRequester to, const wire::OrderedGet& request, uint64_t hash) {
+    const wire::Get& get = request.get;
+    if (RefuseIfLong(to, get.key, kBoundSizeMax)) return;
+    ServedRange* range = Locate(to, request, {get.key});
     if (range == nullptr) return;
-    if ((request.at == wire::kLatest || request.unchanged) &&
-        !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(HashedKey{request.key, hash})))
+    if ((get.at == wire::kLatest || get.unchanged) &&
+        !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(HashedKey{get.key, hash})))
       return;
-    range->Serve(to, request, hash);
+    if (!request.after.empty() &&
+        !Follows(to, request, *range, request.issue.client, request.after))
+      return;
+    range->Serve(to, get, hash, {request.issue, request.at_end});
   }
 
   void Take(ItemRequester to, const wire::Write& request, uint64_t hash) {
@@ -661,8 +686,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     ServedRange* range = Locate(to, request, target);
     if (range == nullptr) return;
     const bool latest = request.at == wire::kLatest && request.snapshot == 0;
-    if (!latest || Passes(to, request, {&range, 1}, KeyUses::Keys::Of(interval)))
-      range->Serve(to, request);
+    if (latest && !Passes(to, request, {&range, 1}, KeyUses::Keys::Of(interval))) return;
+    const auto& order = request.order.value;
+    if (order && !Follows(to, request, *range, order->client, order->after)) return;
+    range->Serve(to, request);
   }
 
   template <class Request>
@@ -805,7 +832,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Handle(Requester to, const wire::Ping& /*request*/) { lane_.server.Reply(to, rpc::Done{}); }
 
   void Handle(Requester to, const wire::Roster& /*request*/) {
-    wire::Roster::Reply reply{lane_.directory.Roster()};
+    wire::Roster::Reply reply{lane_.directory.Roster(),
+                              {std::min(lane_.directory.level(), lane_.options.known_level)}};
     // Proxies take the first few for their witnesses.
     InterleaveZones(reply.nodes);
     lane_.server.Reply(to, reply);

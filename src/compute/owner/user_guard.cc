@@ -3,6 +3,7 @@
 #include "compute/owner/short_lists.h"
 #include "protocol/log/retry_table.h"
 #include "protocol/wire/feed_calls.h"
+#include "protocol/wire/ordered_calls.h"
 #include "protocol/wire/permissions.h"
 
 namespace weir::owner {
@@ -36,6 +37,8 @@ Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call, UnixM
 Denial Deny(const io::User& user, const wire::Get& get) {
   return get.presence_only ? wire::DenyPresence(user, get.key) : wire::DenyRead(user, get.key);
 }
+
+Denial Deny(const io::User& user, const wire::OrderedGet& call) { return Deny(user, call.get); }
 
 Denial Deny(const io::User& user, const wire::Unpin& unpin) {
   const Bounds& whole = unpin.whole;
@@ -83,6 +86,8 @@ Denial Deny(const io::User& user, OwnerCall type, std::string_view fields, const
                                                  UnixMs(Duration(loop.WallTime()) / 1ms));
     case OwnerCall::kGet:
       return DenyAs<wire::Get>(user, fields);
+    case OwnerCall::kOrderedGet:
+      return DenyAs<wire::OrderedGet>(user, fields);
     case OwnerCall::kScan:
       return DenyAs<wire::Scan>(user, fields);
     case OwnerCall::kPin:

@@ -39,6 +39,13 @@ class NumberedOutcomes {
     }
   }
 
+  // Whether outcomes of over 7 bytes, of a write above that number, pass the test.
+  template <class Test>
+  bool HasLongAbove(uint64_t number, Test test) const {
+    return !long_.empty() && std::any_of(long_.upper_bound(number), long_.end(),
+                                         [&](const auto& one) { return test(one.second); });
+  }
+
   size_t count() const { return count_; }
   size_t outcomes_size() const { return outcomes_size_; }  // Of all together.
 

@@ -55,6 +55,15 @@ class RetryTable {
     return number < floor && floor > horizon_;
   }
 
+  // As NumberedOutcomes::HasLongAbove(), but also true if any such write may have been forgotten.
+  template <class Test>
+  bool MayHaveLongAbove(uint64_t client, uint64_t number, Test test) const {
+    const auto known = clients_.find(client);
+    if (known == clients_.end()) return horizon_ > number + 1;
+    return std::max(horizon_, known->second.floor) > number + 1 ||
+           (known->second.highest > number && known->second.outcomes.HasLongAbove(number, test));
+  }
+
   // A write that is there already keeps its outcomes.
   void Add(const Write& write);
   void RaiseFloor(uint64_t client, uint64_t floor);

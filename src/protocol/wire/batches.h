@@ -174,7 +174,8 @@ struct GetBatch {
   };
 
   std::string_view items;
-  WEIR_FIELDS(items)
+  Since<15, Issue> issue{};  // With this, each item stands for an OrderedGet.
+  WEIR_FIELDS(items, issue)
 };
 
 // An owner's lookups in one replica, at one point.

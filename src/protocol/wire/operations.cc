@@ -6,6 +6,7 @@
 #include "common/base/numbers.h"
 #include "common/base/zigzag.h"
 #include "protocol/log/transactions.h"
+#include "protocol/wire/ordered_calls.h"
 
 namespace weir::wire {
 namespace {
@@ -252,6 +253,7 @@ std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
 
 // A refusal and an open outcome begin with flags that no outcome has.
 bool OutcomesHoldValue(std::string_view bytes) {
+  Mark::Take(bytes);
   Reader reader(bytes);
   Failure failure{};
   size_t index = 0;

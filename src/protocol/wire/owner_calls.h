@@ -34,6 +34,7 @@ enum class OwnerCall : uint8_t {
   kReadFeed = 42,
   kWriteBatch = 50,
   kGetBatch = 51,
+  kOrderedGet = 53,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -76,6 +77,15 @@ using ReadingParty = Since<14, Fixed64, IfUnknown::kOmit>;
 // The party of a read that tells no client whether its write has landed, such as a backup's. It
 // counts against no write, and waits for none.
 inline constexpr uint64_t kBystander = 1;
+
+// When a read was issued: before all the client's writes with higher numbers.
+struct Issue {
+  Fixed64 client;
+  Fixed64 number;
+  WEIR_FIELDS(client, number)
+
+  bool operator==(const Issue&) const = default;
+};
 
 // For which a client has missed some memory nodes. The times are by the lane's clock.
 struct Silence {
@@ -139,8 +149,10 @@ struct Write {
   Since<14, std::optional<Silence>, IfUnknown::kOmit> silence;
   // The client's wall time, if a horizon has pushed its numbers ahead of that. It dates the write.
   Since<15, UnixMs, IfUnknown::kOmit> sent_at{};
+  Since<15, bool> is_marked{};  // See protocol/wire/ordered_calls.h.
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn, unreached, overdue_us, insists, silence, sent_at)
+              lease_period, deadline, withdrawn, unreached, overdue_us, insists, silence, sent_at,
+              is_marked)
 };
 
 // Reads the lane's clock. Only a lane of wire version 13 heeds the fields, and moves the deadline
@@ -220,6 +232,16 @@ struct Scan {
     WEIR_FIELDS(rows, at, bounds, rest)
   };
 
+  // It sees all that has been logged, and so waits for that to commit.
+  struct Order {
+    Fixed64 client;
+    // Numbers of the client's blind writes, each a Fixed64. Unless all are logged: kOutOfOrder.
+    std::string after;
+    WEIR_FIELDS(client, after)
+
+    bool operator==(const Order&) const = default;
+  };
+
   Bounds interval;  // Not empty.
   uint64_t limit = 0;
   bool reverse = false;
@@ -230,7 +252,8 @@ struct Scan {
   ReadingParty party;
   // Of a secondary: kLatest is what it has loaded so far, and not the point that it shows.
   Since<15, bool> as_loaded;
-  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party, as_loaded)
+  Since<15, std::optional<Order>> order{};
+  WEIR_FIELDS(interval, limit, reverse, at, snapshot, party, as_loaded, order)
 };
 
 // The times by which the keys at a position may be said to have expired: all from `from` up to but
@@ -431,7 +454,8 @@ struct Roster {
   static constexpr Duration kPeriod = 250ms;
   struct Reply {
     std::vector<RunningNode> nodes;
-    WEIR_FIELDS(nodes)
+    Since<15, uint32_t, IfUnknown::kOmit> level{};  // The cluster's.
+    WEIR_FIELDS(nodes, level)
   };
 
   WEIR_FIELDS()

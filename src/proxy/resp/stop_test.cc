@@ -100,7 +100,7 @@ TEST_F(StopTest, CutsOffAClientThatLeavesNoGap) {
 
 // Each may take seconds, so a long line of them would outlast any stop.
 TEST_F(StopTest, RefusesCommandsThatStillWaitForEarlierOnes) {
-  Send("GET a\nSET a 1\n");
+  Send("GET a\nMSET a 1 b 1\n");
   Stop();
   Turn(2s);
   const std::string replies = Ask("");

@@ -136,6 +136,48 @@ class FakeStore : public client::Submitter {
     Get(key,
         [this, &to, tag](Status status, Value value) { to.OnRead(tag, status, value, read_at_); });
   }
+  bool keeps_order() const override { return has_order; }
+  client::Ticket WriteInOrder(std::span<const Operation> steps, bool is_marked,
+                              client::Completion& to, uint64_t tag) override {
+    const size_t count = pending_.size();
+    Write(steps, to, tag);
+    if (pending_.size() == count) return client::kNoTicket;
+    Pending& write = pending_.back();
+    write.ticket = ++last_ticket_;
+    if (!is_marked) return write.ticket;
+    write.apply = [=, this, &to, apply = write.apply,
+                   ticket = write.ticket](Status status) -> Task {
+      if (!status.ok()) return apply(status);
+      const wire::Stamp mark = now;
+      at_marks_[mark.position] = data;
+      last_marked_ = std::max(last_marked_, ticket);
+      return [=, &to, answer = apply(status)]() mutable {
+        to.OnMarked(tag, mark);
+        answer();
+      };
+    };
+    return write.ticket;
+  }
+  void ReadInOrder(std::string_view key, bool presence_only, const client::ReadOrder& order,
+                   client::Completion& to, uint64_t tag) override {
+    const size_t count = pending_.size();
+    Read(key, presence_only, to, tag);
+    if (pending_.size() == count) return;
+    Pending& read = pending_.back();
+    read.after.assign(order.after.begin(), order.after.end());
+    read.issue = last_ticket_;
+    read.mark = order.mark;
+  }
+  void ScanInOrder(const ScanQuery& query, const client::ReadOrder& order, wire::Stamp& read_at,
+                   ScanCallback done) override {
+    const size_t count = pending_.size();
+    Scan(query, [this, &read_at, done](Status status, std::span<const Row> rows) {
+      read_at = read_at_;
+      done(status, rows);
+    });
+    if (pending_.size() > count)
+      pending_.back().after.assign(order.after.begin(), order.after.end());
+  }
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
     std::vector<Operation> steps;
     for (const auto key : keys) steps.push_back({.key = key, .report = Operation::Report::kValue});
@@ -217,10 +259,14 @@ class FakeStore : public client::Submitter {
       for (const std::string& key : chosen->ordered_keys) {
         if (!earlier->answer && earlier->ordered_keys.contains(key)) return;
       }
+      if (!earlier->answer && std::ranges::count(chosen->after, earlier->ticket) > 0) return;
     }
+    const bool is_at_mark = chosen->mark != wire::kLatest;
+    if (is_at_mark) data.swap(at_marks_.at(chosen->mark.position));
     chosen->answer = chosen->apply(status);
+    if (is_at_mark) data.swap(at_marks_.at(chosen->mark.position));
     ++now.position;
-    chosen->at = now;
+    chosen->at = is_at_mark ? chosen->mark : last_marked_ > chosen->issue ? wire::Stamp() : now;
   }
   // Without regard to the order of keys.
   void AnswerLast() {
@@ -237,6 +283,7 @@ class FakeStore : public client::Submitter {
   }
   size_t pending_count() const { return pending_.size(); }
 
+  bool has_order = true;
   uint64_t party = 0;
   std::function<Status()> admit_write = [] { return Status{}; };
 
@@ -272,6 +319,10 @@ class FakeStore : public client::Submitter {
     std::function<Task(Status)> apply;
     Task answer;
     wire::Stamp at;
+    client::Ticket ticket = 0;
+    std::vector<client::Ticket> after;
+    client::Ticket issue = client::kNoTicket;  // Of a lookup in order: the last write before it.
+    wire::Stamp mark;
     bool sheddable = false;
     std::optional<Instant> seen;
   };
@@ -313,6 +364,9 @@ class FakeStore : public client::Submitter {
 
   std::list<Pending> pending_;
   wire::Stamp read_at_;
+  client::Ticket last_ticket_ = 0;
+  client::Ticket last_marked_ = 0;  // Of those that have been applied.
+  std::map<Position, Data> at_marks_;
   bool sheddable_ = false;
   uint64_t opened_count_ = 0;
 };

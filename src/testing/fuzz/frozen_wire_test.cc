@@ -26,6 +26,7 @@
 #include "protocol/wire/load_calls.h"
 #include "protocol/wire/mark_calls.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/ordered_calls.h"
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/purge_calls.h"
 #include "protocol/wire/replica_calls.h"
@@ -54,6 +55,7 @@ Lines Messages() {
                      Unpin, Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict,
                      Confirm, HotKeys, Report>();
   schema.AddMessages<WriteBatch, GetBatch, LookupBatch, IntentBatch>();
+  schema.AddMessages<OrderedGet>();
   schema.AddMessages<PreparePurge, Purge>();
   schema.AddMessages<EnterPhase, LoadRows>();
   schema.AddMessages<AwaitLoad, SampleLoad>();

@@ -16,28 +16,30 @@ class Floor {
   // A reader without a pin outlasts this many owners at least.
   static constexpr size_t kOwnerCount = log::History::kTermCountKept;
 
-  explicit Floor(Instant now) : period_end_(now + kPeriod) {}
+  explicit Floor(Instant now)
+      : kept_{kPeriod, now + kPeriod}, kept_briefly_{kBriefPeriod, now, {UINT64_MAX, UINT64_MAX}} {}
   // A new owner does not know what the old ones' readers use, so at first it keeps all that the
   // last few could have named. Were it to keep everything, a range that moves often would drop
   // nothing.
   static Floor After(const log::History& history, Instant now) {
     Floor floor(now);
     const auto& terms = history.terms;
-    if (terms.size() >= kOwnerCount) floor.lowest_.fill(terms[terms.size() - kOwnerCount].start);
+    if (terms.size() >= kOwnerCount)
+      floor.kept_.lowest.fill(terms[terms.size() - kOwnerCount].start);
     return floor;
   }
   // Keeps nothing for earlier owners' readers.
   static Floor WithoutReaders(Instant now) {
     Floor floor(now);
-    floor.lowest_.fill(UINT64_MAX);
+    floor.kept_.lowest.fill(UINT64_MAX);
     return floor;
   }
 
   // Stays at or below that position for a second at least.
-  void Keep(Position position, Instant now) {
-    Rotate(now);
-    lowest_[0] = std::min(lowest_[0], position);
-  }
+  void Keep(Position position, Instant now) { kept_.Add(position, now); }
+  // For half a second at least. A busy range always has such a position, and its flushes keep every
+  // version since.
+  void KeepBriefly(Position position, Instant now) { kept_briefly_.Add(position, now); }
 
   // Stays at or below that position until EndRead(). Reads begin in rising order.
   void BeginRead(Position position) {
@@ -57,9 +59,8 @@ class Floor {
   }
 
   Position At(Position commit, Instant now) {
-    Rotate(now);
-    const Position floor =
-        std::min({reads_.empty() ? commit : reads_.front().position, lowest_[0], lowest_[1]});
+    const Position floor = std::min({reads_.empty() ? commit : reads_.front().position,
+                                     kept_.Lowest(now), kept_briefly_.Lowest(now)});
     highest_ = std::max(highest_, floor);
     return floor;
   }
@@ -71,20 +72,33 @@ class Floor {
 
  private:
   static constexpr Duration kPeriod = 1500ms;
+  static constexpr Duration kBriefPeriod = 500ms;
 
   struct Read {
     Position position;
     size_t count = 0;
   };
 
-  void Rotate(Instant now) {
-    if (now < period_end_) return;
-    lowest_ = {UINT64_MAX, lowest_[0]};
-    period_end_ = now + kPeriod;
-  }
+  struct Kept {
+    Position Lowest(Instant now) {
+      if (now >= period_end) {
+        lowest = {UINT64_MAX, lowest[0]};
+        period_end = now + period;
+      }
+      return std::min(lowest[0], lowest[1]);
+    }
+    void Add(Position position, Instant now) {
+      Lowest(now);
+      lowest[0] = std::min(lowest[0], position);
+    }
 
-  std::array<Position, 2> lowest_ = {0, 0};  // Read in this period, and in the last.
-  Instant period_end_;
+    Duration period;
+    Instant period_end;
+    std::array<Position, 2> lowest = {0, 0};  // Read in this period, and in the last.
+  };
+
+  Kept kept_;
+  Kept kept_briefly_;
   std::deque<Read> reads_;
   Position highest_ = 0;
   EndedPins ended_pins_;

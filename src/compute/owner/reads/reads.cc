@@ -104,7 +104,7 @@ Reads<Call>::Reads(Lane& lane)
 
 template <class Call>
 void Reads<Call>::Start(Replicator& log, const Call& call, Confirm confirm, Recipient&& recipient,
-                        uint64_t session, Subject subject) {
+                        uint64_t session, Subject subject, LookupOrder::Stamp stamp) {
   const size_t size = kReadSize + 3 * SizeOfKeys(call);
   if (!memory_.HasRoom(kBatchSize + size))
     return Fail(recipient, Code::kBusy, "too many reads are waiting");
@@ -112,6 +112,7 @@ void Reads<Call>::Start(Replicator& log, const Call& call, Confirm confirm, Reci
   Charge(batch, size);
   PrefetchAhead(
       &batch.reads.emplace_back(std::move(recipient), session, batch.items.size(), confirm));
+  batch.reads.back().stamp = stamp;
   if (subject.start != nullptr) {
     batch.subjects.resize(batch.reads.size());
     batch.subjects.back() = subject;
@@ -320,7 +321,7 @@ void Reads<Call>::Foresee(const Batch& batch, size_t index) {
 }
 
 template <class Call>
-void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Answer& answer,
+void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, wire::Answer answer,
                            bool is_confirmed) {
   Read& read = batch.reads[answer.index];
   if (read.stage != Read::Stage::kAsked) return;
@@ -331,6 +332,9 @@ void Reads<Call>::OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Ans
     return Settle(own);
   }
   reply_size_ = std::max(reply_size_ / 8 * 7, answer.body.size());
+  Buffer unstamped;
+  if (kLooksUp && read.stamp != LookupOrder::Stamp::kAlways)
+    Unstamp(batch, read, answer, unstamped);
   if (batch.log->opened_at() >= batch.appended && MayHavePassedIntent(batch, read, answer.body)) {
     EndAsking(batch, read, Read::Stage::kDone);
     Fail(read.recipient, Code::kRetry, "the key may have been locked meanwhile");
@@ -357,6 +361,24 @@ bool Reads<Call>::MayHavePassedIntent(const Batch& batch, const Read& read, std:
          reply.at.position > batch.appended;
 }
 
+// A marked write begins a record, so one that was logged after the lookup began lies beyond.
+template <class Call>
+void Reads<Call>::Unstamp(const Batch& batch, const Read& read, wire::Answer& answer,
+                          Buffer& room) {
+  const bool is_passed = read.stamp == LookupOrder::Stamp::kNever;
+  if (!is_passed) {
+    if (batch.call.point.at != 0 || batch.log->last_mark() < batch.appended) return;
+    wire::LookupBatch::Item asked;
+    ReadItem(batch.items.view().substr(read.offset), asked);
+    if (batch.log->last_mark(Hash(asked.key)) < batch.appended) return;
+  }
+  wire::Lookup::Reply reply;
+  if (!Decode(answer.body, reply) || (!is_passed && reply.at.position <= batch.appended)) return;
+  reply.at = {};
+  Encode(room, reply);
+  answer.body = room.view();
+}
+
 // The new batch knows of the attempts that have failed, and of the one that is about to.
 template <class Call>
 auto Reads<Call>::Detach(Batch& batch, uint32_t serial, uint32_t index) -> Id {
@@ -366,6 +388,7 @@ auto Reads<Call>::Detach(Batch& batch, uint32_t serial, uint32_t index) -> Id {
   own.items.Append(BytesOfItem(batch.items, read.offset));
   Charge(own, kReadSize + 3 * own.items.size());
   own.reads.emplace_back(std::move(read.recipient), read.session, 0, read.confirm);
+  own.reads.back().stamp = read.stamp;
   own.asked_count = 1;
   read.stage = Read::Stage::kDone;
   --batch.asked_count;
@@ -502,7 +525,7 @@ void Reads<Call>::FailAsked(Batch& batch, Code code, std::string_view detail) {
 template <class Call>
 void Reads<Call>::Deliver(const Batch& batch, Read& read, std::string_view body) {
   if (const Item* item = std::get_if<Item>(&read.recipient)) return replies_.Succeed(*item, body);
-  Result result{.body = body};
+  Result result{.body = body, .is_ordered = read.stamp != LookupOrder::Stamp::kAlways};
   if (!Decode(body, result.reply))
     return Fail(read.recipient, Code::kRetry, "a replica sent a malformed reply");
   result.item = batch.items.view().substr(read.offset);

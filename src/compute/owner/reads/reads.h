@@ -8,6 +8,7 @@
 
 #include "compute/owner/metrics.h"
 #include "compute/owner/reads/lateness.h"
+#include "compute/owner/reads/order.h"
 #include "compute/owner/replication/replicator.h"
 #include "protocol/wire/batches.h"
 
@@ -30,6 +31,7 @@ class Reads {
     typename Call::Reply reply;
     std::string_view body;  // The reply as it came, or a failure's detail.
     std::string_view item;  // Begins with what was asked.
+    bool is_ordered = false;
   };
   // Never runs inside Start(), unless the lane has too many reads already.
   using Done = absl::AnyInvocable<void(const Result&)>;
@@ -51,7 +53,8 @@ class Reads {
   // that the lane is still the owner. Only `call.point.at` need be set in the point.
   // A read for the call that is being handled names its caller's session, and ends with that.
   void Start(Replicator& log, const Call& call, Confirm confirm, Recipient&& recipient,
-             uint64_t session = 0, Subject subject = {});
+             uint64_t session = 0, Subject subject = {},
+             LookupOrder::Stamp stamp = LookupOrder::Stamp::kAlways);
   // Fails the reads of a range that is about to go.
   void Abort(const Replicator& log);
 
@@ -72,6 +75,7 @@ class Reads {
     uint32_t offset = 0;  // Of a lookup, in the batch's items.
     Confirm confirm = Confirm::kNo;
     Stage stage = Stage::kAsked;
+    LookupOrder::Stamp stamp = LookupOrder::Stamp::kAlways;
   };
 
   // A batch's arrays, which the next batch takes over.
@@ -126,9 +130,10 @@ class Reads {
 
   void OnReply(Id id, uint32_t serial, const rpc::Result<wire::Answers>& result);
   static void Foresee(const Batch& batch, size_t index);
-  void OnAnswer(Id id, Batch& batch, uint32_t serial, const wire::Answer& answer,
-                bool is_confirmed);
+  void OnAnswer(Id id, Batch& batch, uint32_t serial, wire::Answer answer, bool is_confirmed);
   static bool MayHavePassedIntent(const Batch& batch, const Read& read, std::string_view body);
+  // Has the answer point into `room` if it must lose its stamp.
+  static void Unstamp(const Batch& batch, const Read& read, wire::Answer& answer, Buffer& room);
   Id Detach(Batch& batch, uint32_t serial, uint32_t index);
   void OnFailure(Id id, Batch& batch, uint32_t serial, rpc::Code code, std::string_view detail);
   void OnRound(Id id, bool ours);

@@ -39,6 +39,17 @@ class RecentKeys {
   // Whether the key may have a write that had not committed when the commit point stood there.
   bool MayHaveChanged(uint64_t hash, Position since) const { return MarkOf(hash) > since; }
 
+  // The key's last write has committed once the commit point reaches this.
+  Position MarkOf(uint64_t hash) const {
+    const Tick tick = slots_.LastWriteOf(KeySlots::KeyOf(hash));
+    if (tick <= forgotten_.tick || records_.empty()) return std::max(all_mark_, forgotten_.mark);
+    // A later tick than the last record's is another range's.
+    const auto all_but_last = records_.items().first(records_.size() - 1);
+    const auto earlier_count =
+        std::ranges::lower_bound(all_but_last, tick, {}, &Record::tick) - all_but_last.begin();
+    return std::max(all_mark_, records_.items()[earlier_count].mark);
+  }
+
   // Keeps what that needs for the present commit point, until hundreds more records were written.
   void Watch() { watched_count_ = kWatchedCount; }
 
@@ -56,16 +67,6 @@ class RecentKeys {
     Tick tick = 0;  // Of its last write.
     Position mark = 0;
   };
-
-  Position MarkOf(uint64_t hash) const {
-    const Tick tick = slots_.LastWriteOf(KeySlots::KeyOf(hash));
-    if (tick <= forgotten_.tick || records_.empty()) return std::max(all_mark_, forgotten_.mark);
-    // A later tick than the last record's is another range's.
-    const auto all_but_last = records_.items().first(records_.size() - 1);
-    const auto earlier_count =
-        std::ranges::lower_bound(all_but_last, tick, {}, &Record::tick) - all_but_last.begin();
-    return std::max(all_mark_, records_.items()[earlier_count].mark);
-  }
 
   KeySlots& slots_;
   Record forgotten_;  // The last of those that are no longer kept.

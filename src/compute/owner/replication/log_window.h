@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "common/base/fifo.h"
 #include "protocol/log/record.h"
 
@@ -31,6 +32,14 @@ class LogWindow {
     const std::span<const Entry> all = records_.items();
     const auto found = std::ranges::lower_bound(all, position, {}, &Entry::start);
     return found != all.end() && found->start == position ? found->bytes.view() : "";
+  }
+
+  // The record that has committed once the commit point reaches that. It must be here.
+  log::Record EndingFrom(Position mark) const {
+    const std::span<const Entry> all = records_.items();
+    const auto next = std::ranges::lower_bound(all, mark, {}, &Entry::start);
+    WEIR_CHECK(next != all.begin() && mark <= end_);
+    return *log::Record::Peek(std::prev(next)->bytes.view());
   }
 
   // Drops the records that end by that position.

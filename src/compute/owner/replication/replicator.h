@@ -80,6 +80,20 @@ class Replicator {
   Position appended() const { return window_.end() + (writes_.empty() ? 0 : 1); }
   // What that was just after the last intent was opened.
   Position opened_at() const { return opened_at_; }
+  // The uncommitted record with that value of appended(). Nothing more is added to it.
+  log::Record RecordAt(Position mark) {
+    if (mark > window_.end()) CloseWrites();
+    return window_.EndingFrom(mark);
+  }
+  // Before a marked write: the end of the log, which stays readable for a while.
+  Position Mark(uint64_t key_hash) {
+    CloseWrites();
+    floor_.KeepBriefly(last_mark_ = window_.end(), lane_.loop.now());
+    return last_marks_[key_hash % last_marks_.size()] = last_mark_;
+  }
+  Position last_mark() const { return last_mark_; }
+  // No earlier than that key's.
+  Position last_mark(uint64_t key_hash) const { return last_marks_[key_hash % last_marks_.size()]; }
   // May run the waiter at once.
   void AfterCommit(Waiter waiter);
   // Has the replicas apply all that was appended so far as soon as it commits.
@@ -246,6 +260,7 @@ class Replicator {
 
   Position commit_;
   Position opened_at_ = 0;
+  Position last_mark_ = 0;
   Position first_commit_ = 0;  // The end of the start record.
   Position enrolled_at_ = 0;   // The end of the last identity record, or of the start record.
   Position urgent_ = 0;        // See MarkUrgent().
@@ -269,6 +284,7 @@ class Replicator {
   WaitQueue<Waiter> round_waiters_;
 
   Floor floor_;
+  std::array<Position, 64> last_marks_{};
 
   Epoch rival_epoch_ = 0;
   LaneId rival_;

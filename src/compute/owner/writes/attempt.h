@@ -40,6 +40,7 @@ struct AttemptFields {
   bool in_doubt = false;
   bool withdrawn = false;
   bool insists = false;
+  bool is_marked = false;
   bool has_lease_period = false;
   // Its key was found inside the range's bounds, and it has not waited since.
   bool is_in_bounds = false;
@@ -62,6 +63,7 @@ struct Attempt : AttemptFields {
              .in_doubt = request.in_doubt,
              .withdrawn = request.withdrawn,
              .insists = request.insists.value,
+             .is_marked = request.is_marked.value,
              .has_lease_period = request.lease_period != lease::kNoLeasePeriod}};
   }
   static Attempt Of(Item to, const wire::IntentCall& call, std::string_view encoded,

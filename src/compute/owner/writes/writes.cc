@@ -58,6 +58,8 @@ Counter refusals_logged("weir_owner_refusals_logged_total",
 
 size_t CostOf(const Attempt& write) { return 256 + write.operations.size(); }
 
+size_t MarkSizeOf(const Attempt& write) { return write.is_marked ? wire::Mark::kSizeMax : 0; }
+
 bool MayLogUnforeseen(const Attempt& write) {
   if (write.role == Attempt::Role::kPrepare) return true;
   return write.puts() && std::ranges::any_of(write.all_steps(), [](const Operation& step) {
@@ -152,6 +154,7 @@ Admission::Applicant Writes::ApplicantFor(Attempt& write) {
   write.size = !write.long_write && std::ranges::all_of(write.steps, wire::IsBlind)
                    ? Replicator::SizeOf(MutationsOf(write), "")
                    : std::min(CostOf(write), kKiB);
+  write.size += MarkSizeOf(write);
   return admission_.ApplicantOf(write.party, write.size, write.puts());
 }
 
@@ -316,6 +319,7 @@ void Writes::Admit(Attempt& write) {
     return;
   }
   if (write.long_write || !std::ranges::all_of(write.steps, is_plain) ||
+      (write.is_marked && time_.AnyMayHavePassed()) ||
       (!(locks_.empty() && siding_.empty()) && MeetsTransaction(write))) {
     return Queue(write);
   }
@@ -413,6 +417,13 @@ void Writes::CheckMayLand(const Attempt& write, std::string_view key) const {
 void Writes::Log(Attempt& write, std::span<const log::Mutation> mutations,
                  std::string_view outcomes, KeyStates::Reading* reading) {
   if (!mutations.empty()) CheckMayLand(write, mutations.front().key);
+  Buffer marked;
+  if (write.is_marked && outcomes != wire::kRefusedOutcomes) [[unlikely]] {
+    wire::Mark{{log_.epoch(), log_.Mark(write.hash)}, wire::Mark::TagOf(write.party, write.hash)}
+        .Put(marked);
+    marked.Append(outcomes);
+    outcomes = marked.view();
+  }
   const log::Entry entry{.write = {write.client, write.number, write.floor_distance, outcomes,
                                    static_cast<uint32_t>(mutations.size())},
                          .sent_at = mutations.empty() ? 0 : DateToLog(write, log_)};
@@ -794,12 +805,14 @@ Writes::Stage Writes::LogIfRoom(Group& batch, const Effect& effect, TimeSpan now
     TurnAway(write, Code::kBusy, Refusal::kLife);
     return Stage::kDeciding;
   }
-  if (!time_.Reach(effect.passed, now)) return AwaitTime(batch, effect.passed, now);
+  // A read at its mark must not find a key that has expired by now.
+  const UnixMs passed = std::max(effect.passed, write.is_marked ? log_.state().deadline_max : 0);
+  if (!time_.Reach(passed, now)) return AwaitTime(batch, passed, now);
   if (!HasRoomForResult(write, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return Stage::kDeciding;
   }
-  write.size = Replicator::SizeOf(effect.mutations, effect.outcomes.view()) +
+  write.size = Replicator::SizeOf(effect.mutations, effect.outcomes.view()) + MarkSizeOf(write) +
                (write.is_linked() ? kVarintSizeMax + shared_.bodies.size() : 0);
   auto applicant = admission_.ApplicantOf(write.party, write.size, write.puts());
   applicant.decided = true;

@@ -3,6 +3,7 @@
 #include "common/base/buffer.h"
 #include "common/base/types.h"
 #include "protocol/lease/lease_periods.h"
+#include "protocol/wire/owner_calls.h"
 #include "proxy/resp/commands/plan.h"
 #include "proxy/resp/connection/spares.h"
 #include "proxy/resp/syntax/long_reply.h"
@@ -62,6 +63,7 @@ struct Request {
   uint64_t number = 0;      // Of its slot.
   size_t counted_size = 0;  // Its part of the connection's memory.
   bool given_up = false;    // Its slot may have gone.
+  wire::Stamp read_at;      // Of a RANGE, if it is known.
   LongReply early;          // What a RANGE or an MGET has been given so far.
 };
 

@@ -232,7 +232,7 @@ TEST_F(Fence, AWriteWaitsForALeaseThatHasOnlyJustLapsed) {
 }
 
 TEST_F(Fence, AWriteThatWaitedBehindAReadKeepsItsLeasePeriod) {
-  peer_->unsent.Append("GET k\r\nSET k old\r\n");
+  peer_->unsent.Append("MGET j k\r\nSET k old\r\n");
   rig_.Turn();
   rig_.Turn(1s);
   rig_.Turn();
@@ -379,8 +379,8 @@ TEST_F(Fence, AConnectionIsAnotherPartyAfterAWriteInDoubt) {
   EXPECT_EQ(rig_.store.party, party);
   peer_->unsent.Append("SET k doubtful\r\nRANGE a z\r\n");
   rig_.Turn(1ms);
-  rig_.store.AnswerAll({Status::Code::kUnknown, "no answer"});
-  Run(2ms);
+  rig_.store.Step(0, {Status::Code::kUnknown, "no answer"});
+  Run(4ms);
   EXPECT_NE(rig_.store.party, party);
 }
 

@@ -25,8 +25,6 @@ constexpr size_t kRequestLoad = 256;
 constexpr size_t kValuesPerScan = 4;
 // Past every bound, and within 32 bits.
 constexpr size_t kEstimateMax = kGiB;
-// Riders copy their leader's value, and replies that have waited are copied to the output.
-constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
 // A store that takes no load's writes for so long is not slow, but full or away.
 constexpr Duration kLoadPatience = 4s;
@@ -36,8 +34,6 @@ constexpr size_t kGatheredSizeMax = 32 * kKiB;
 constexpr Duration kGatherPatience = 30ms;
 // A command is a straggler if it is unanswered so many commands later.
 constexpr size_t kStragglerDistance = 8192;
-// Slots are fetched so far ahead of their use.
-constexpr size_t kLookahead = 6;
 // Replies are added to one piece of the output until it has this much.
 constexpr size_t kOutputPieceSize = 256 * kKiB;
 
@@ -56,9 +52,6 @@ const CommandWaits scan_waits("scan");
 
 Counter followers_total("weir_resp_followers_total",
                         "Commands that waited for an earlier one on their keys to be answered.");
-Counter repeated_lookups(
-    "weir_resp_repeated_lookups_total",
-    "GETs sent again, as they may have overtaken an earlier GET of their key.");
 
 void CountWait(const Slot& slot, Instant now) {
   const Histogram& waits = slot.is_write()  ? write_waits
@@ -72,23 +65,6 @@ Reply UsualReply(Part::Shape shape, const Outcome& outcome) {
   return shape == Part::Shape::kOkIfApplied && outcome.applied ? Reply::kOk : Reply::kNone;
 }
 
-bool IsNoEarlier(wire::Stamp stamp, wire::Stamp other) {
-  return other.position != 0 && stamp.epoch == other.epoch && stamp.position >= other.position;
-}
-
-// A GET's answer is kept only as its reply, so another can take it only if it looks the same.
-bool ReplyAlike(const Slot& one, const Slot& other) {
-  return one.is_lookup() && other.is_lookup() && one.shape == Part::Shape::kValue &&
-         other.shape == Part::Shape::kValue && one.protocol == other.protocol;
-}
-
-// Its whole value is read, which the owner denies to a proxy whose own user may only write.
-bool WantsOnlySize(const Slot& read) {
-  return read.kind == Kind::kGet &&
-         (read.simple ? read.shape == Part::Shape::kLength
-                      : read.request->plan.steps.front().report == Operation::Report::kSize);
-}
-
 // Of one that was sent as a write or a transaction, as a WATCH is too.
 bool MayTakeEffect(const Slot& sent) {
   if (sent.simple || sent.is_scan()) return sent.is_write();
@@ -100,6 +76,12 @@ bool ClosesSnapshot(const Slot& slot) {
 }
 
 }  // namespace
+
+bool WantsOnlySize(const Slot& read) {
+  return read.kind == Kind::kGet &&
+         (read.simple ? read.shape == Part::Shape::kLength
+                      : read.request->plan.steps.front().report == Operation::Report::kSize);
+}
 
 Outcome OutcomeOf(Value value) {
   const std::string_view bytes = value.value_or("");
@@ -156,7 +138,10 @@ void Pipeline::Submit(std::unique_ptr<Request> request, size_t load) {
     kept_puts_.push_back(number);
   } else {
     const std::string_view value = slot.request->plan.steps.front().value;
-    if (slot.kind == Kind::kPut) slot.fresh_value = {value.data(), value.size()};
+    if (slot.kind == Kind::kPut) {
+      slot.sent.fresh_value = value.data();
+      slot.sent.fresh_size = value.size();
+    }
     Release(slot);
   }
 }
@@ -239,42 +224,6 @@ void Pipeline::Advance() {
   sink_.OnProgress();
 }
 
-bool Pipeline::ReviewFollowers() {
-  const size_t held_size_max = window_.held_size() + kTurnCopySizeMax;
-  for (size_t index = 0; index < followers_.size(); ++index) {
-    if (index + kLookahead < followers_.size())
-      window_.Prefetch(followers_[index + kLookahead].number);
-    if (window_.held_size() > held_size_max) return false;
-    Review(followers_[index]);
-  }
-  std::erase_if(followers_, [](const Follower& follower) { return follower.predecessors.empty(); });
-  return true;
-}
-
-void Pipeline::Review(Follower& follower) {
-  const auto& [number, predecessors] = follower;
-  Slot& slot = window_.at(number);
-  if (slot.state == State::kRiding && window_.at(LeaderOf(number)).state == State::kDone)
-    FinishRide(number);
-  DropSettledPredecessors(follower);
-  if (slot.settled()) CountMemory(slot);
-  if (slot.state != State::kWaiting) return;
-  if (predecessors.empty()) return BeginOrRefuse(number);
-  if (RefusalOf(slot)) return;
-
-  if ((slot.kind == Kind::kGet || (slot.kind == Kind::kExists && slot.simple)) &&
-      predecessors.size() == 1) {
-    if (!TryToRide(number, predecessors.front())) TryToSendEarly(number, predecessors.front());
-  } else if (slot.is_write() && !slot.is_scan() &&
-             std::ranges::all_of(predecessors,
-                                 [this](Number other) { return LetsWritesPass(other); })) {
-    for (const Number other : predecessors) {
-      if (window_.at(other).state == State::kRiding) window_.at(LeaderOf(other)).overtaken = true;
-    }
-    Send(number);
-  }
-}
-
 std::optional<std::string_view> Pipeline::RefusalOf(const Slot& follower) const {
   if (refusing_ || (dropping_ && !follower.is_write() && !ClosesSnapshot(follower)))
     return "BUSY the node is stopping";
@@ -296,25 +245,6 @@ void Pipeline::BeginOrRefuse(Number number) {
   Refuse(number, *refusal);
 }
 
-void Pipeline::DropSettledPredecessors(Follower& follower) {
-  auto& [number, predecessors] = follower;
-  const auto is_settled = [this](Number other) { return window_.IsSettled(other); };
-  const auto first_settled = std::ranges::find_if(predecessors, is_settled);
-  if (first_settled == predecessors.end()) return;
-  Slot& slot = window_.at(number);
-  const Number ahead = predecessors.front();
-  predecessors.erase(std::remove_if(first_settled, predecessors.end(), is_settled),
-                     predecessors.end());
-  slot.follows = !predecessors.empty();
-  if (slot.state == State::kRead) {
-    JudgeEarlyAnswer(number, ahead);
-  } else if (slot.sent_early) {
-    slot.read_at = window_.at(ahead).read_at;
-  } else if (slot.settled()) {
-    window_.OnSettled(number);
-  }
-}
-
 void Pipeline::Refuse(Number number, std::string_view error) {
   Slot& slot = window_.at(number);
   slot.failed = true;
@@ -330,7 +260,7 @@ void Pipeline::GiveUp(bool writes) {
   for (Number number = window_.front_number(); number < window_.end_number(); ++number) {
     Slot& slot = window_.at(number);
     if (slot.state != State::kSent || slot.is_write() != writes) continue;
-    slot.given_up = slot.failed = true;
+    slot.given_up = slot.failed = slot.is_unknown = true;
     ++given_up_count_;
     if (slot.request) slot.request->given_up = true;
     if (slot.request && !writes) slot.request->OnEnded(Status::Code::kBusy);
@@ -348,100 +278,11 @@ bool Pipeline::WasGivenUp(Number number) {
   return true;
 }
 
-bool Pipeline::LetsWritesPass(Number number) const {
-  // The store orders transactions across groups only within a party.
-  if (LeaderOf(number) < party_since_) return false;
-  const Slot& slot = window_.at(number);
-  // Once the leader has failed, the riders ahead of this one may be reading the store.
-  if (slot.state == State::kRiding) {
-    const Slot& leader = window_.at(LeaderOf(number));
-    return leader.is_write() && !leader.failed;
-  }
-  // An EXEC needs the answer to its WATCH, and the store orders no write behind a DELRANGE.
-  if (slot.watches || slot.is_scan()) return slot.state == State::kDone;
-  return slot.is_write() && slot.state != State::kWaiting;
-}
-
-// The one that the store is working on for a command that is sent or riding.
-Pipeline::Number Pipeline::LeaderOf(Number number) const {
-  const Slot& slot = window_.at(number);
-  return slot.state == State::kRiding ? number - slot.leader_distance : number;
-}
-
-bool Pipeline::TryToRide(Number number, Number ahead) {
-  if (const State state = window_.at(ahead).state; state != State::kSent && state != State::kRiding)
-    return false;
-  Slot& read = window_.at(number);
-  const Number leading = LeaderOf(ahead);
-  Slot& leader = window_.at(leading);
-  if (static_cast<int32_t>(leader.batch - read.batch) < 0) return false;
-  // A user who may write a key need not be one who may read it.
-  const bool needs_owner = options_.store_has_user && read.kind == Kind::kGet;
-  const bool tells_value =
-      (leader.kind == Kind::kPut && (leader.request || leading >= run_start_) && !needs_owner) ||
-      ReplyAlike(leader, read);
-  if (!tells_value || window_.LeastKeyOf(leader) != window_.LeastKeyOf(read)) return false;
-  if (number - leading > UINT16_MAX) return false;
-  if (leader.kind == Kind::kPut && !leader.request) KeepFreshValue(leading);
-  leader.ridden = true;
-  read.state = State::kRiding;
-  read.leader_distance = number - leading;
-  return true;
-}
-
-void Pipeline::KeepFreshValue(Number number) {
-  Slot& put = window_.at(number);
-  put.request = requests_.Take();
-  put.request->plan.steps.push_back(
-      {Operation::Kind::kPut, {}, {put.fresh_value.data, put.fresh_value.size}});
-  put.request->Describe();
-  put.request->Detach();
-}
-
-void Pipeline::FinishRide(Number number) {
-  Slot& rider = window_.at(number);
-  const Number leading = LeaderOf(number);
-  const Slot& leader = window_.at(leading);
-  if (!leader.is_write()) {
-    window_.CopyReply(leading, number);
-    rider.read_at = leader.read_at;
-    rider.failed = leader.failed;
-  } else if (!leader.failed) {
-    Request& request = *rider.request;
-    const Outcome outcome =
-        OutcomeOf(request.plan.steps.front(), leader.request->plan.steps.front().value);
-    WriteOutcomes(request.writer(), request.plan, {&outcome, 1});
-    window_.KeepReply(number, request.reply);
-  } else if (leader.overtaken) {
-    Fail(number, {Status::Code::kBusy, "the write ahead of this read failed"});
-    rider.failed = true;
-    refused_by_store.Add();
-  } else {
-    rider.state = State::kWaiting;
-    return;
-  }
-  if (rider.expected_size > 0 && rider.reply == Reply::kSmall && !rider.failed)
-    NoteValueSize(rider.reply_size);
-  Finish(number);
-}
-
-void Pipeline::TryToSendEarly(Number number, Number ahead) {
-  Slot& read = window_.at(number);
-  const State state = window_.at(ahead).state;
-  if (!read.is_lookup() || read.must_wait || state == State::kWaiting || state == State::kDone ||
-      !window_.at(LeaderOf(ahead)).is_lookup()) {
-    return;
-  }
-  // It may be ahead for its hash alone.
-  if (window_.LeastKeyOf(window_.at(ahead)) != window_.LeastKeyOf(read)) return;
-  read.sent_early = true;
-  Send(number);
-}
-
 // The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
 client::Submitter& Pipeline::StoreFor(const Slot& read) const {
   const size_t load = read.kind == Kind::kExists ? load_ : read.load;
-  client::Submitter& store = load > Quota::kSmallSize ? large_store_ : store_;
+  const bool needs_writers = read.at_end || read.passable;
+  client::Submitter& store = load > Quota::kSmallSize && !needs_writers ? large_store_ : store_;
   ActOn(store);
   return store;
 }
@@ -465,7 +306,7 @@ void Pipeline::ChangeParty() {
   SetPatient(was_patient);
 }
 
-void Pipeline::Send(Number number) {
+void Pipeline::Send(Number number, const client::ReadOrder& order) {
   Slot& slot = window_.at(number);
   Request* const request = slot.request.get();
   // It may have waited for any time. One without its request has been sent before.
@@ -479,16 +320,28 @@ void Pipeline::Send(Number number) {
   slot.state = State::kSent;
   slot.batch = batch_;
   AddLoad(slot);
-  if (slot.kind == Kind::kGet || (slot.simple && slot.kind == Kind::kExists))
-    return StoreFor(slot).Read(window_.LeastKeyOf(slot), slot.kind == Kind::kExists, *this, number);
+  if (slot.kind == Kind::kGet || (slot.simple && slot.kind == Kind::kExists)) {
+    const std::string_view key = window_.LeastKeyOf(slot);
+    const bool presence_only = slot.kind == Kind::kExists;
+    client::Submitter& store = StoreFor(slot);
+    slot.passable = &store == &store_ && slot.simple && !WantsOnlySize(slot) && store.keeps_order();
+    return slot.passable ? store.ReadInOrder(key, presence_only, order, *this, number)
+                         : store.Read(key, presence_only, *this, number);
+  }
   WEIR_CHECK(request != nullptr);
-  if (slot.simple) return StoreForWrite(request->birth).Write(request->plan.steps, *this, number);
+  if (slot.simple) {
+    const std::span<const Operation> steps = request->plan.steps;
+    slot.is_blind = wire::IsBlind(steps.front());
+    slot.sent = {
+        .ticket = StoreForWrite(request->birth).WriteInOrder(steps, slot.is_marked, *this, number)};
+    return;
+  }
   switch (slot.kind) {
     case Kind::kMultiGet:
     case Kind::kExists:
       return SendMultiGet(*request);
     case Kind::kScan:
-      return SendScan(*request);
+      return SendScan(*request, order);
     case Kind::kEraseRange:
       return SendErase(*request, request->plan.scan->bounds);
     default:
@@ -501,30 +354,16 @@ void Pipeline::OnWritten(uint64_t tag, Status status, std::span<const Outcome> o
   OnOutcome(tag, status, outcomes.empty() ? Outcome{.applied = true} : outcomes.front());
 }
 
+void Pipeline::OnMarked(uint64_t tag, const wire::Stamp& mark) {
+  if (tag >= window_.front_number() && !window_.at(tag).given_up) window_.at(tag).at = mark;
+}
+
 void Pipeline::OnRead(uint64_t tag, Status status, Value value, const wire::Stamp& at) {
   if (WasGivenUp(tag)) return;
   Slot& read = window_.at(tag);
   const bool needs_transaction =
       status.code == Status::Code::kDenied && !refusing_ && WantsOnlySize(read);
-  const wire::Stamp ahead_at = std::exchange(read.read_at, status.ok() ? at : wire::Stamp());
-  const bool was_early = read.sent_early;
-  read.sent_early = false;
-  followers_may_move_ |= was_early;
-  if (was_early && (status.ok() || needs_transaction)) {
-    if (read.follows && status.ok() && value.value_or("").size() <= Window::kSmallReplySize) {
-      const Outcome outcome = OutcomeOf(value);
-      window_.WriteSmallReply(read, outcome.old_size, [&](Buffer& out) {
-        WritePart(Writer(out, read.protocol), read.shape, {&outcome, 1});
-      });
-      read.state = State::kRead;
-      return advance_.Schedule();
-    }
-    if (!IsNoEarlier(read.read_at, read.follows ? StampAheadOf(tag) : ahead_at)) {
-      Repeat(tag);
-      if (!read.follows) BeginOrRefuse(tag);
-      return advance_.Schedule();
-    }
-  }
+  read.at = status.ok() ? at : wire::Stamp();
   // The owner then takes of the value only what the step wants.
   if (needs_transaction) return SendTransaction(*read.request, {});
   if (status.ok() && read.kind == Kind::kGet) {
@@ -534,37 +373,6 @@ void Pipeline::OnRead(uint64_t tag, Status status, Value value, const wire::Stam
   if (read.simple) return OnOutcome(tag, status, OutcomeOf(value));
   const Outcome outcome = OutcomeOf(read.request->plan.steps.front(), value);
   OnOutcomes(*read.request, status, {&outcome, 1});
-}
-
-// Zero until the predecessor of that lookup has settled.
-wire::Stamp Pipeline::StampAheadOf(Number number) const {
-  const Follower& follower = *std::ranges::lower_bound(followers_, number, {}, &Follower::number);
-  const Number ahead = follower.predecessors.front();
-  return window_.IsSettled(ahead) ? window_.at(ahead).read_at : wire::Stamp();
-}
-
-// Its own answer was fresh. So any later state of the log came about after it had arrived, too.
-void Pipeline::JudgeEarlyAnswer(Number number, Number ahead) {
-  Slot& read = window_.at(number);
-  const Slot& other = window_.at(ahead);
-  if (!IsNoEarlier(read.read_at, other.read_at)) {
-    if (!IsNoEarlier(other.read_at, read.read_at) || !ReplyAlike(read, other) || other.failed ||
-        other.reply != Reply::kSmall) {
-      return Repeat(number);
-    }
-    window_.CopyReply(ahead, number);
-    read.read_at = other.read_at;
-  }
-  Finish(number);
-}
-
-void Pipeline::Repeat(Number number) {
-  Slot& read = window_.at(number);
-  repeated_lookups.Add();
-  read.state = State::kWaiting;
-  read.reply = Reply::kNone;
-  read.must_wait = true;
-  read.read_at = {};
 }
 
 // For a simple command.
@@ -602,6 +410,7 @@ Status Pipeline::BeginAnswer(Slot& slot, Status status) {
   }
   slot.failed = !status.ok();
   if (status.code == Status::Code::kUnknown) {
+    slot.is_unknown = true;
     ChangeParty();
   } else if (status.code == Status::Code::kBusy) {
     refused_by_store.Add();
@@ -614,7 +423,7 @@ Status Pipeline::BeginAnswer(Slot& slot, Status status) {
 
 // The sink hears at once of a turn's first answer, so that it can begin more in the same turn.
 void Pipeline::EndAnswer(Number number) {
-  Finish(number);
+  if (followers_.empty() || !AwaitsJudgement(number)) Finish(number);
   const bool is_first = std::exchange(answered_at_, loop_.now()) != loop_.now();
   if (followers_.empty() && (number == window_.front_number() || gather_timer_.armed())) Retire();
   if (!is_first || !followers_.empty()) advance_.Schedule();
@@ -642,9 +451,13 @@ void Pipeline::AddLoad(Slot& slot) {
   if (slot.request) waiting_size_ -= std::exchange(slot.request->counted_size, 0);
 }
 
-void Pipeline::RemoveLoad(Slot& slot) {
+void Pipeline::EndFlight(Slot& slot) {
   if (slot.in_flight) connection_scheduler_.RemoveLoad(slot.loads_lane ? slot.load : 0);
   slot.in_flight = false;
+}
+
+void Pipeline::RemoveLoad(Slot& slot) {
+  EndFlight(slot);
   load_ -= std::exchange(slot.load, 0);
 }
 
@@ -660,9 +473,9 @@ void Pipeline::CountMemory(Slot& slot) {
 void Pipeline::Finish(Number number) {
   Slot& slot = window_.at(number);
   slot.state = State::kDone;
-  slot.sent_early = false;
   if (!slot.follows) window_.OnSettled(number);
-  followers_may_move_ |= slot.followed || slot.follows;
+  followers_may_move_ |= slot.followed || slot.follows || slot.sent_early;
+  slot.sent_early = false;
   --unanswered_count_;
   if (slot.straggles) --straggler_count_;
   if (slot.is_scan()) --scan_count_;

@@ -23,9 +23,14 @@ namespace weir::resp {
 //     that was sent: it takes effect at the same instant, which then lies between the GET's own
 //     arrival and its reply. A write need not wait for the riders of a SET either, unless
 //     that has failed.
-//  4. A GET that comes too late to ride on a GET goes out beside it. Of the two answers it takes
-//     the one that was read later in the log. If that cannot be told, it is sent again by the first
-//     rule.
+//  4. Any other lookup or RANGE goes out beside the reads and the blind writes ahead of it. The
+//     store has it see those writes. Its answer stands if it was read no earlier in the log than
+//     those reads were, and otherwise it is sent again by the first rule.
+//  5. A SET or DEL goes out beside the lookups ahead of it, and is marked. A lookup that may have
+//     seen it is read again at its mark: the instant before the write, which lies between the
+//     lookup's arrival and its reply.
+//
+// pipeline_order.cc has these rules.
 //
 // A simple command that can go at once is copied from the input straight into the store, and is
 // only a slot from then on. Any other keeps its request: pipeline_calls.cc has those.
@@ -124,31 +129,48 @@ class Pipeline final : client::Completion {
   static constexpr size_t kRequestCountMax = 4096;
   static constexpr size_t kScanCountMax = 256;
   static constexpr size_t kLoadMax = 2 * kMiB;
+  // Riders copy their leader's value, and replies that have waited are copied to the output.
+  static constexpr size_t kTurnCopySizeMax = 2 * kMiB;
+  // Slots are fetched so far ahead of their use.
+  static constexpr size_t kLookahead = 6;
 
   struct Follower {
     Number number = 0;
     Window::Numbers predecessors;  // Those that have not settled.
+    // By those that have, for a read that was sent early: where it may have been read at the
+    // earliest. Nothing if that cannot be told.
+    std::optional<wire::Stamp> earliest = wire::Stamp();
   };
 
   void SubmitReply(std::unique_ptr<Request> request);
   void ExcuseStraggler();
   void Advance();
-  // False if the rest must wait for the next turn.
-  bool ReviewFollowers();
-  void Review(Follower& follower);
   std::optional<std::string_view> RefusalOf(const Slot& follower) const;
   void BeginOrRefuse(Number number);
-  void DropSettledPredecessors(Follower& follower);
   void Refuse(Number number, std::string_view error);
   void GiveUp(bool writes);
   // True if it has had its reply, so that the store's answer is of no use.
   bool WasGivenUp(Number number);
+
+  // In pipeline_order.cc.
+  // False if the rest must wait for the next turn.
+  bool ReviewFollowers();
+  void Review(Follower& follower);
+  void DropSettledPredecessors(Follower& follower);
+  void TryToPass(Number number, const Window::Numbers& predecessors);
   bool LetsWritesPass(Number number) const;
+  std::optional<Number> LookupAtRisk(Number number) const;
   Number LeaderOf(Number number) const;
   bool TryToRide(Number number, Number ahead);
   void KeepFreshValue(Number number);
   void FinishRide(Number number);
-  void TryToSendEarly(Number number, Number ahead);
+  bool HasStamp(const Slot& read) const;
+  void TryToSendEarly(Number number, const Window::Numbers& predecessors);
+  void HeedPredecessor(Follower& follower, Number ahead);
+  // For a read that has its answer. False if that stands without more ado.
+  bool AwaitsJudgement(Number number);
+  void Judge(Follower& follower);
+  const Slot* FirstWritePast(Number lookup) const;
 
   // A store then acts for this connection, until another uses it.
   void ActOn(client::Submitter& store) const {
@@ -158,18 +180,16 @@ class Pipeline final : client::Completion {
   client::Submitter& StoreFor(const Slot& read) const;
   client::Submitter& StoreForWrite(lease::Birth birth, bool is_long = false) const;
   void ChangeParty();
-  void Send(Number number);
+  void Send(Number number, const client::ReadOrder& order = {});
   void OnWritten(uint64_t tag, Status status, std::span<const Outcome> outcomes) override;
   void OnRead(uint64_t tag, Status status, Value value, const wire::Stamp& at) override;
   void Foresee(uint64_t tag) override { window_.Prefetch(tag); }
-  wire::Stamp StampAheadOf(Number number) const;
-  void JudgeEarlyAnswer(Number number, Number ahead);
-  void Repeat(Number number);
+  void OnMarked(uint64_t tag, const wire::Stamp& mark) override;
 
   // In pipeline_calls.cc.
   void SendTransaction(Request& request, lease::Birth birth);
   void SendMultiGet(Request& request);
-  void SendScan(Request& request);
+  void SendScan(Request& request, const client::ReadOrder& order);
   void SendErase(Request& request, const Bounds& keys);
   void OnErased(Request& request, const Bounds& keys, Status status, std::string_view rest);
   void ReadFeed(Request& request);
@@ -189,6 +209,7 @@ class Pipeline final : client::Completion {
 
   void NoteValueSize(size_t size);
   void AddLoad(Slot& slot);
+  void EndFlight(Slot& slot);
   void RemoveLoad(Slot& slot);
   void CountMemory(Slot& slot);
   void Finish(Number number);
@@ -252,6 +273,9 @@ class Pipeline final : client::Completion {
   LoadLimit load_limit_{loop_};
   std::vector<std::unique_ptr<Request>> given_up_;  // Retired, but known to the store.
 };
+
+// Its whole value is read, which the owner denies to a proxy whose own user may only write.
+bool WantsOnlySize(const Slot& read);
 
 // What a read's whole value gives for a step.
 Outcome OutcomeOf(Value value);

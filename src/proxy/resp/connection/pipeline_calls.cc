@@ -162,7 +162,7 @@ void Pipeline::SendMultiGet(Request& request) {
       : store.MultiGetInto(keys, is_mget ? &request.early : nullptr, on_values);
 }
 
-void Pipeline::SendScan(Request& request) {
+void Pipeline::SendScan(Request& request, const client::ReadOrder& order) {
   const ScanPlan& asked = *request.plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(request);
@@ -188,15 +188,20 @@ void Pipeline::SendScan(Request& request) {
     });
   }
   const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot, &request.early};
+  request.read_at = {};
   StoreFor(window_.at(request.number))
-      .Scan(query, [this, &request](Status status, std::span<const Row> rows) {
-        LongReply early = std::exchange(request.early, LongReply());
-        if (early.count() > 0) {
-          return OnAnswer(request, status,
-                          [&](Writer) { request.reply = std::move(early).Finish(rows); });
-        }
-        OnAnswer(request, status, [&](Writer reply) { WriteRows(reply, rows); });
-      });
+      .ScanInOrder(query, order, request.read_at,
+                   [this, &request](Status status, std::span<const Row> rows) {
+                     if (!request.given_up && status.ok())
+                       window_.at(request.number).at = request.read_at;
+                     LongReply early = std::exchange(request.early, LongReply());
+                     if (early.count() > 0) {
+                       return OnAnswer(request, status, [&](Writer) {
+                         request.reply = std::move(early).Finish(rows);
+                       });
+                     }
+                     OnAnswer(request, status, [&](Writer reply) { WriteRows(reply, rows); });
+                   });
 }
 
 void Pipeline::ReadFeed(Request& request) {

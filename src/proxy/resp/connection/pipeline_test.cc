@@ -201,7 +201,92 @@ TEST(Pipeline, ScansOfOneIntervalKeepTheirOrderWhateverTheirLimit) {
   rig.Send("RANGE a '' LIMIT 1\nRANGE a '' LIMIT 1 REV\n");
   rig.store.Step(rig.store.pending_count() - 1);
   rig.store.data = {{"a", "2"}, {"z", "2"}};
-  EXPECT_EQ(rig.Ask(""), Encoding({"a", "1"}) + Encoding({"z", "2"}));
+  EXPECT_EQ(rig.Ask(""), Encoding({"a", "2"}) + Encoding({"z", "2"}));
+}
+
+TEST(Pipeline, CommandsThatArriveApartShareARoundTrip) {
+  Rig rig;
+  rig.store.data["k"] = "0";
+  rig.Run("GET k");
+  for (const char* command : {"GET k\n", "SET k 1\n", "GET k\n", "SET k 2\n", "SET k 3\n",
+                              "EXISTS k\n", "DEL k\n", "SET j 4\n", "RANGE a k\n", "RANGE a k\n"}) {
+    rig.Send(command);
+  }
+  EXPECT_EQ(rig.Settle(), 1);
+  EXPECT_EQ(rig.peer.received, Bulk("0") + "+OK\r\n" + Bulk("1") +
+                                   "+OK\r\n+OK\r\n:1\r\n:1\r\n+OK\r\n" + Encoding({"j", "4"}) +
+                                   Encoding({"j", "4"}));
+}
+
+TEST(Pipeline, WithOlderNodesReadsAndWritesWaitForEachOther) {
+  for (const auto& [first, second] :
+       {std::pair("GET k\n", "SET k 1\n"), {"SET k 1\n", "GET k\n"}}) {
+    Rig rig;
+    rig.store.has_order = false;
+    rig.Run("GET k");
+    rig.Send(first);
+    rig.Send(second);
+    EXPECT_EQ(rig.store.pending_count(), 1);
+  }
+}
+
+TEST(Pipeline, NoWritePassesAGetFromBeforeAnUpgradeBehindALaterOne) {
+  Rig rig;
+  rig.store.has_order = false;
+  rig.Run("GET k");
+  rig.Send("GET k\n");
+  rig.store.has_order = true;
+  for (const char* command : {"GET k\n", "SET k 1\n"}) rig.Send(command);
+  EXPECT_EQ(rig.store.pending_count(), 2);
+}
+
+TEST(Pipeline, AGetThatWasPassedIsReadAtTheMarkOfTheFirstWriteThatLanded) {
+  Rig rig;
+  rig.store.data["k"] = "old";
+  rig.Run("GET k");
+  rig.Send("GET k\nSET k 1\nSET k 2\nSET k 3\n");
+  ASSERT_EQ(rig.store.pending_count(), 4);
+  rig.store.Step(1, kBusy);
+  rig.store.Step(2);
+  rig.store.Step(3);
+  EXPECT_EQ(rig.Ask(""), Bulk("old") + "-BUSY full\r\n+OK\r\n+OK\r\n");
+}
+
+TEST(Pipeline, OneThatAWriteInDoubtMayHavePassedIsRefused) {
+  Rig rig;
+  rig.Send("GET k\nSET k 1\nSET k 2\n");
+  rig.store.Step(1, {Status::Code::kUnknown, "no answer"});
+  rig.store.data["k"] = "1";
+  rig.store.Step(2);
+  EXPECT_THAT(rig.Ask(""), testing::StartsWith("-BUSY a later write"));
+}
+
+TEST(Pipeline, AGetThatWasReadInTimeDoesNotWaitForTheWriteBehindIt) {
+  Rig rig;
+  rig.Send("GET k\nSET k 1\n");
+  rig.store.Step(0);
+  rig.store.Step(0);
+  rig.Turn();
+  EXPECT_EQ(rig.peer.received, "$-1\r\n");
+  rig.Settle();
+}
+
+TEST(Pipeline, AGetBehindAFailedWriteStillFollowsTheOneBeforeThat) {
+  Rig rig;
+  rig.Run("GET k");
+  for (const char* command : {"SET k 1\n", "SET k 2\n", "GET k\n"}) rig.Send(command);
+  ASSERT_EQ(rig.store.pending_count(), 3);
+  rig.store.Step(1, kBusy);
+  rig.store.Step(2);
+  EXPECT_EQ(rig.Ask(""), "+OK\r\n-BUSY full\r\n" + Bulk("1"));
+}
+
+TEST(Pipeline, NoRiderReadsTheStoreOnceAWriteMayHavePassedAGetBehindIt) {
+  Rig rig;
+  rig.Run("GET k");
+  for (const char* commands : {"SET k 1\nGET k\n", "GET k\n", "SET k 2\n"}) rig.Send(commands);
+  rig.store.Step(0, kBusy);
+  EXPECT_THAT(rig.Ask(""), testing::Not(HasSubstr(Bulk("2"))));
 }
 
 // Random commands, with the replies that running them one at a time would give.
@@ -281,6 +366,7 @@ TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
     const size_t key_count = 1 + random() % 8;
     const bool refusals = seed % 2 == 0;
     if (seed >= 1500) rig.loop.set_spacing(1ms);
+    rig.store.has_order = seed % 5 != 0;
 
     // An entry of more than one command is a transaction.
     std::vector<std::vector<std::vector<std::string>>> script(100);

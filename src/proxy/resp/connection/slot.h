@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "protocol/wire/owner_calls.h"
+#include "client/submitter.h"
 #include "proxy/resp/commands/request.h"
 
 namespace weir::resp {
@@ -19,16 +19,18 @@ struct alignas(64) Slot {
     kWaiting,  // For its predecessors.
     kSent,
     kRiding,  // A read that will take its answer from its leader.
-    kRead,    // A lookup that was sent early has its answer, and awaits its predecessor's.
+    kRead,    // A read has an answer, which may be out of order.
     kDone,
   };
   // Where the reply is. The commonest ones need no bytes.
   enum class Reply : uint8_t { kNone, kOk, kZero, kOne, kSmall, kLarge };
 
-  // GCC 12 allows no std::string_view in such a union.
-  struct Bytes {
-    const char* data;
-    size_t size;
+  // Of a simple write, while the store has it.
+  struct Sent {
+    // Of a plain SET without its request. It points into the input, and lasts only for that run.
+    const char* fresh_value;
+    uint32_t fresh_size;
+    client::Ticket ticket;
   };
 
   bool is_write() const { return kind >= Request::Kind::kPut; }
@@ -41,11 +43,9 @@ struct alignas(64) Slot {
   std::unique_ptr<Request> request;  // Null unless it is needed.
   Instant arrived;
   union {
-    // Of a lookup: where its key was read or, until then, where its predecessor's was. Zero if
-    // unknown.
-    wire::Stamp read_at{};
-    // Of a plain SET without its request. It points into the input, and lasts only for that run.
-    Bytes fresh_value;
+    // Where in the log a read was served, or a marked write's mark. Zero if unknown.
+    wire::Stamp at{};
+    Sent sent;
   };
   // Places in the window's bytes.
   uint32_t key_at = 0;
@@ -57,13 +57,14 @@ struct alignas(64) Slot {
   uint16_t key_size = 0;       // If it is simple.
   uint16_t reply_size = 0;     // If that is small.
   // While riding: how far ahead the one is that the store is working on.
+  // Of a marked write: how far ahead the last lookup is that it has passed.
   uint16_t leader_distance = 0;
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   uint8_t command = 0;
   Request::Kind kind : 3 = Request::Kind::kGet;
   State state : 3 = State::kWaiting;
-  Reply reply : 3 = Reply::kNone;
   Protocol protocol : 2 = Protocol::kResp2;
+  Reply reply : 3 = Reply::kNone;
   bool planned : 1 = false;   // It needs the store.
   bool simple : 1 = false;    // One command on one key, whose reply follows from its shape.
   bool watches : 1 = false;   // It is a WATCH.
@@ -72,8 +73,14 @@ struct alignas(64) Slot {
   bool failed : 1 = false;
   bool ridden : 1 = false;
   bool overtaken : 1 = false;   // A later write was sent past this one's riders.
-  bool sent_early : 1 = false;  // A lookup that is in flight beside its predecessor's.
-  bool must_wait : 1 = false;   // Its early answer could not be used.
+  bool sent_early : 1 = false;  // A read that is in flight beside its predecessors.
+  bool at_end : 1 = false;      // As in client::ReadOrder.
+  bool passable : 1 = false;    // A lookup whose answer will show if a marked write has passed it.
+  bool must_wait : 1 = false;   // Its first answer could not be used.
+  bool rode_put : 1 = false;    // A read that rides on a SET, or has taken its value.
+  bool is_blind : 1 = false;    // A simple write that reads nothing.
+  bool is_marked : 1 = false;
+  bool is_unknown : 1 = false;  // It has failed, but may take effect.
   bool in_flight : 1 = false;
   bool straggles : 1 = false;   // It no longer counts as in its connection's flight.
   bool loads_lane : 1 = false;  // Its load counts as its lane's too.
