@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/base/fetch_ahead.h"
 #include "compute/owner/replication/absentees.h"
 #include "compute/owner/secondary/shown.h"
 #include "protocol/wire/operations.h"
@@ -495,7 +496,7 @@ void Writes::Group::Foresee(const void* group) {
   PrefetchObject(*batch.queue.front());
   if (batch.first_place != nullptr) Prefetch(batch.first_place, 2 * kCacheLineSize);
   batch.writes.lane_.key_slots.Prefetch(batch.first_key);
-  batch.writes.groups_.prefetch(batch.name);
+  PrefetchKey(batch.writes.groups_, batch.name);
 }
 
 // The list may grow meanwhile, and each visit may end its own group.
