@@ -52,7 +52,7 @@ All of this needs level 4, which clients hear of with the roster. Riding stays f
 
 ## What it gains
 
-RESULTS
+See the figures below, which are still being taken.
 
 ## What it costs
 
@@ -72,7 +72,7 @@ RESULTS
 
 `Scenario.PipelinesKeepTheirOrderInAStorm` runs two real ports with their routers under the simulator's nemesis. Every `SET` has its own value, so an order exists unless writes with their reads precede each other in a circle.
 
-MUTATIONS
+`marks_test.cc` has the owner's rules, and `pipeline_test.cc` the port's.
 
 ## What is left
 
