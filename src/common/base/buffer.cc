@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace weir {
+namespace {
+
+// A large value has a few fields ahead of it, and a few behind, for which it should not be moved.
+constexpr size_t kLargeSize = 4096;
+constexpr size_t kTrailerSize = 256;
+
+}  // namespace
 
 void Buffer::Grow(size_t count) {
   const size_t held = size();
@@ -10,7 +17,8 @@ void Buffer::Grow(size_t count) {
   if (begin_ >= held && capacity_ - held >= count) {
     CopyBytes(view(), storage_.get());
   } else {
-    capacity_ = std::max({held + count, 2 * held, size_t{64}});
+    const size_t spare = held > 0 && count >= kLargeSize ? kTrailerSize : 0;
+    capacity_ = std::max({held + count + spare, 2 * held, size_t{64}});
     auto larger = std::make_unique_for_overwrite<char[]>(capacity_);
     CopyBytes(view(), larger.get());
     storage_ = std::move(larger);

@@ -46,6 +46,15 @@ TEST(Buffer, AQueueThatNeverEmptiesStaysSmall) {
   EXPECT_LE(buffer.capacity(), 4096);
 }
 
+TEST(Buffer, ALargeValueIsNotMovedForTheFieldsBehindIt) {
+  Buffer buffer;
+  buffer.Append("size");
+  buffer.Append(std::string(100'000, 'v'));
+  const size_t capacity = buffer.capacity();
+  buffer.Append(std::string(100, 'f'));
+  EXPECT_EQ(buffer.capacity(), capacity);
+}
+
 TEST(Buffer, MovingLeavesAnEmptyOneThatWorks) {
   Buffer first;
   first.Append("abc");
