@@ -1,5 +1,7 @@
 #include "common/io/net/connection_pool.h"
 
+#include <set>
+
 #include "common/base/codec.h"
 #include "common/io/net/lane_balancer.h"
 #include "common/io/net/test_peer.h"
@@ -122,6 +124,25 @@ TEST_P(Shared, WithFewPeersLanesNeedNoNetworkLoop) {
   StopNetworkLoops();
   ExpectExchange(first);
   ExpectExchange(second);
+}
+
+TEST_P(Shared, ALargeMessageGetsItsRoomAtOnceIfOneAsLargeCameBefore) {
+  peer_count_ = EventLoop::kFewPeersMax;
+  const Ends ends = Connect(0, 0);
+  const std::string message(kMiB, 'm');
+  std::set<const char*> places;
+  ends.served.on_data = [&](std::string_view bytes) {
+    if (bytes.size() > message.size() / 5) places.insert(bytes.data());
+    return bytes.size() == message.size() ? bytes.size() : 0;
+  };
+  // The stream forgets the size once a second.
+  for (int count = 0; count < 20 && places.size() != 1; ++count) {
+    places.clear();
+    ends.served.received.clear();
+    ends.caller.stream->Output().Append(message);
+    ASSERT_TRUE(TurnUntil([&] { return ends.served.received == message; }));
+  }
+  EXPECT_EQ(places.size(), 1);
 }
 
 TEST_P(Shared, AllLanesUseOneConnectionWhichEndsWithTheLastStream) {

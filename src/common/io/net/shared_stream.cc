@@ -7,6 +7,8 @@ namespace weir::io {
 namespace {
 
 constexpr size_t kKeptCapacityMax = 512 * kKiB;
+// Batches of small requests stay below this.
+constexpr size_t kUsualInputSize = 128 * kKiB;
 
 }  // namespace
 
@@ -98,7 +100,7 @@ bool SharedStream::Take(const Bundle& bundle, Duration age) {
   if (bytes.empty()) return true;
   arrival_ = loop_.now() - age;
   if (paused_ || !input_.empty()) {
-    input_.Append(bytes);
+    KeepInput(bytes);
     OfferInput();
     return true;
   }
@@ -106,6 +108,16 @@ bool SharedStream::Take(const Bundle& bundle, Duration age) {
   bytes.remove_prefix(receiver_->OnData(bytes));
   if (!alive.expired()) input_.Append(bytes);
   return true;
+}
+
+// A large message would be moved at each doubling, twice over in all. It is likely to be as large
+// as the ones before it.
+void SharedStream::KeepInput(std::string_view bytes) {
+  const size_t size = input_.size() + bytes.size();
+  input_peak_ = std::max(input_peak_, size);
+  if (size > std::max(input_.capacity(), kUsualInputSize))
+    input_.Reserve(input_peak_ - input_.size() + Bundle::kBodySizeMax);
+  input_.Append(bytes);
 }
 
 void SharedStream::OfferInput() {
@@ -147,6 +159,7 @@ void SharedStream::Close(const absl::Status& reason) {
 void SharedStream::Trim() {
   if (output_.empty()) output_ = ByteQueue();
   if (input_.empty()) input_ = Buffer();
+  input_peak_ = 0;
 }
 
 }  // namespace weir::io

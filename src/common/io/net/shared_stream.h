@@ -56,6 +56,7 @@ class SharedStream final : public Stream {
 
   // False if the peer had no credit for it.
   bool Take(const Bundle& bundle, Duration age);
+  void KeepInput(std::string_view bytes);
   void OfferInput();
   void Linger();
   // Once the multiplexer has let go of it.
@@ -75,7 +76,8 @@ class SharedStream final : public Stream {
   bool left_over_ = false;  // Output was large, or has outlasted a turn.
   bool close_sent_ = false;
 
-  Buffer input_;  // What the receiver has not used.
+  Buffer input_;           // What the receiver has not used.
+  size_t input_peak_ = 0;  // Of its size, since the last Trim().
   size_t window_ = kWindowMax;
   size_t peer_credit_ = kWindowMin;
   Instant arrival_ = loop_.now();
