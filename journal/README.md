@@ -170,6 +170,8 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Link-time and profile-guided optimization](build-flags.md)
 - [Bursts of prefetches, and the rest of a memory node's CPU](bursts-of-prefetches.md)
 - [Prefetches that the compiler dropped](dropped-prefetches.md)
+- [Redis commands in small batches](small-batches.md)
+- [What large values cost](cost-of-large-values.md)
 - [Copies that avoid `rep movsb`](string-instructions.md)
 - [What flushes and sweeps cost in a steady state](flushes-and-sweeps-in-steady-state.md)
 - [What bounds the peak on one machine](peak-on-one-machine.md)

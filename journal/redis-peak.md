@@ -154,7 +154,8 @@ Neither of the last two rows was adopted.
 
 - The longer period saved three sends in ten, but no CPU, and added about 2 ms. Pools, whose rate follows their waits, were not tried.
 - **Half of a proxy's frames exist only because calls differ in whether an owner may shed them.** A flow is spared if it has less than half of an equal share in flight. With 64 connections and a few ranges on a lane, that is a toss of a coin for each call.
-  Ending it saved a tenth of a proxy's CPU and a twentieth of an owner's. But the trial simply dropped the protection of modest flows. A flag for each item of a batch would keep both, and is the next thing to build.
+  Ending it saved a tenth of a proxy's CPU and a twentieth of an owner's. But the trial simply dropped the protection of modest flows. A flag for each item of a batch would keep both.
+  [Counting the call itself](small-batches.md#frames-that-chance-had-split) later did so without a change of the wire.
 
 ## Not built
 
