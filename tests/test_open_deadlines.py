@@ -2,13 +2,11 @@
 
 import contextlib
 import socket
-import subprocess
 import time
 
 import pytest
 import redis
 
-from cpp_program import build
 from open_bugs import open_bug, promise
 from waiting import wait_until
 
@@ -57,19 +55,3 @@ def test_the_stuck_writes_of_a_short_pipeline_are_answered_in_five_seconds(new_c
     replies = pipeline.execute(raise_on_error=False)
     wait = time.monotonic() - began
     promise(wait < 6, (wait, replies))
-
-
-@open_bug("a transaction across groups loses patience behind plain writes that make progress")
-def test_a_transfer_waits_for_its_turn_behind_a_large_batch(new_cluster, tmp_path):
-    cluster = new_cluster
-    cluster.up(**SMALL)
-    command = [build("batch_then_transfer", tmp_path), cluster.status()["cluster_id"],
-               cluster.node("compute-0")["address"]]
-
-    def end_of_transfer():
-        """In a round in which no put failed."""
-        failed, end = subprocess.check_output(command, text=True, timeout=120).split(" ", 1)
-        return failed == "0" and end
-
-    end = wait_until(end_of_transfer, timeout=300)
-    promise(end == "acknowledged", end)

@@ -14,6 +14,7 @@ import redis
 from background import in_background
 from cluster import LONG_LEASE
 from conftest import managed_cluster
+from cpp_program import build
 from patience import patiently
 from test_commands import DISCARDED, NULL, Connection
 from test_monitoring import watching
@@ -243,3 +244,19 @@ def test_the_status_shows_failed_guards_and_waits_for_locks(cluster, transfers):
 
     with watching("--dir", cluster.dir, "--json", "--watch", "100ms") as watch:
         wait_until(lambda: shows(watch.stdout.readline()), pause=0)
+
+
+@pytest.mark.long_lease
+def test_a_transfer_waits_for_its_turn_behind_a_large_batch(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.up(compute=1, compute_lanes=1, memory_lanes=1, memtable_size="8MiB", memory_args="")
+    command = [build("batch_then_transfer", tmp_path), cluster.status()["cluster_id"],
+               cluster.node("compute-0")["address"]]
+
+    def end_of_transfer():
+        """In a round in which no put failed."""
+        failed, end = subprocess.check_output(command, text=True, timeout=120).split(" ", 1)
+        return failed == "0" and end
+
+    end = wait_until(end_of_transfer, timeout=300)
+    assert end == "acknowledged"

@@ -445,7 +445,10 @@ class alignas(kCacheLineSize) Writes::Write final : public PendingCall {
   void EndAsLogged(Status status, std::span<const Outcome> outcomes = {}) {
     writes_.dispatcher_.Finish(*this);
     Raise(fate_, Fate::kPassed);
-    if (turn_ != 0) writes_.turns_.NoteProgress(party_, writes_.loop_.now());
+    // A line may also wait for the writes of its group that began before it.
+    if (Turns& turns = writes_.turns_;
+        turn_ != 0 || (!turns.empty() && turns.LengthOf(party_, group_) > 0))
+      turns.NoteProgress(party_, writes_.loop_.now());
     End(status, outcomes);
   }
 

@@ -8,8 +8,8 @@ namespace {
 using rpc::Code;
 using Kind = wire::IntentCall::Kind;
 
-// For so long a transaction may keep a younger request waiting. It about doubles each time that it
-// has not been enough, so that one which is merely slow still ends.
+// For so long from a vote, a transaction may keep a younger request waiting for that lock. It about
+// doubles each time that it has not been enough, so that one which is merely slow still ends.
 constexpr Duration kFirstPatience = 20ms;
 // Its own steps, a value that one of them rewrites, and the home's key for each part.
 constexpr size_t kDeliveriesSizeMax = 3 * kMiB;
@@ -71,7 +71,6 @@ void Coordinator::Advance(Transaction& transaction) {
     if (transaction.parts_[part].stage == Stage::kIdle) Prepare(transaction, part);
   }
   if (transaction.unanswered_count_ > 0) {
-    transaction.asked_at_ = lane_.loop.now();
     // By chance, or two that wait for each other might always give way together.
     if (std::exchange(transaction.was_slow_, false))
       transaction.patience_ +=
@@ -122,7 +121,7 @@ void Coordinator::Release(Transaction& transaction, uint32_t part) {
 // A Prepare that is still out is aborted when it is answered.
 void Coordinator::End(Transaction& transaction) {
   for (uint32_t part = 0; part < transaction.parts_.size(); ++part) {
-    const auto& [intent, stage, memory] = transaction.parts_[part];
+    const auto& [intent, stage, voted_at, memory] = transaction.parts_[part];
     if (stage != Stage::kIdle) running_.erase(intent);
     if (stage == Stage::kVoted) Abort(intent, transaction.KeyOf(part));
   }
@@ -198,7 +197,8 @@ void Coordinator::OnAsked(const wire::IntentCall& ask) {
   }
   const auto [transaction, part] = found->second;
   if (transaction->parts_[part].stage != Stage::kVoted) return;
-  const bool is_slow = lane_.loop.now() - transaction->asked_at_ >= transaction->patience_;
+  const bool is_slow =
+      lane_.loop.now() - transaction->parts_[part].voted_at >= transaction->patience_;
   transaction->was_slow_ = transaction->was_slow_ || is_slow;
   if (is_slow || ask.rank < transaction->rank()) Release(*transaction, part);
 }
@@ -249,6 +249,7 @@ void Coordinator::OnVote(Transaction& transaction, uint32_t part, Code code,
   if (code != Code::kOk) return fail(code, body);
   Transaction::Part& voter = transaction.parts_[part];
   voter.stage = Stage::kVoted;
+  voter.voted_at = lane_.loop.now();
   transaction.votes_size_ += body.size() - voter.memory.size();
   if (transaction.votes_size_ > kVotesSizeMax) return fail(Code::kTooLarge, kVotesTooLarge);
   if (!lane_.reads_memory.HasRoom(body.size()))

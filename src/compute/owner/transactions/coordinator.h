@@ -48,6 +48,7 @@ class Coordinator final : Messenger::Listener {
     struct Part {
       log::IntentId intent = 0;
       Stage stage = Stage::kIdle;
+      Instant voted_at;
       Quota::Charge memory;
     };
 
@@ -60,7 +61,6 @@ class Coordinator final : Messenger::Listener {
     size_t votes_size_ = 0;
     Instant began_at_;
     Instant due_;
-    Instant asked_at_;
     Instant voted_at_;
     Duration patience_{};
     bool was_slow_ = false;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "common/base/counter.h"
 #include "protocol/wire/intent_calls.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/purge_calls.h"
@@ -743,6 +744,33 @@ TEST_F(Intents, ALockGoesOnlyToThoseThatCanStillBeDecided) {
   const ptrdiff_t in_first_200ms = offer(200ms);
   EXPECT_GT(offer(1s), 3 * in_first_200ms);
   EXPECT_GT(std::ranges::count(codes, rpc::Code::kBusy), 0);
+}
+
+TEST_F(Intents, OneThatHasWaitedLongForALockDoesNotGiveItUpAsSlow) {
+  const auto all = Counter::All();
+  const Counter& aborts =
+      **std::ranges::find(all, "weir_owner_transaction_aborts_total", &Counter::name);
+  // So a transaction with a due time holds its lock while it waits for the witnesses.
+  for (const size_t index : {0, 1, 2})
+    scene_.network().SetLag(scene_.compute(0).host(), scene_.memory(index).host(), 3ms);
+  scene_.Pass(1s);
+  const uint64_t before = aborts.value();
+  const uint64_t due = scene_.Call(wire::Extend{}).value().clock + 10s / 1ns;
+  Buffer steps;
+  for (const char* key : {"a", "x"}) wire::EncodeOperation(steps, Increment(key));
+  std::deque<std::optional<rpc::Code>> codes;
+  for (uint64_t sender = 100; sender < 160; sender += 2) {
+    scene_.BeginCall(wire::Write{.client = sender,
+                                 .number = uint64_t{1} << 62,
+                                 .operations = steps.view(),
+                                 .party = sender,
+                                 .lease_period = 1,
+                                 .deadline = due},
+                     codes.emplace_back());
+  }
+  scene_.Pass(2s);
+  EXPECT_THAT(codes, testing::Each(rpc::Code::kOk));
+  EXPECT_EQ(aborts.value(), before);
 }
 
 TEST_F(Intents, APartKeepsFewLargeVotesForOneCommit) {
