@@ -738,11 +738,13 @@ TEST_F(Intents, ALockGoesOnlyToThoseThatCanStillBeDecided) {
                          codes.emplace_back());
       }
     }
+    // Those that still wait may all succeed, as nobody overtakes them any more.
+    const ptrdiff_t count_meanwhile = std::ranges::count(codes, rpc::Code::kOk);
     scene_.Pass(3s);
-    return std::ranges::count(codes, rpc::Code::kOk);
+    return count_meanwhile;
   };
   const ptrdiff_t in_first_200ms = offer(200ms);
-  EXPECT_GT(offer(1s), 3 * in_first_200ms);
+  EXPECT_GT(offer(1s), 4 * in_first_200ms);
   EXPECT_GT(std::ranges::count(codes, rpc::Code::kBusy), 0);
 }
 
