@@ -17,6 +17,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [What a journal commit costs](journal-commits.md)
 - [Witnesses in the pool](witness-design.md)
 - [Transactions across groups](transactions.md)
+- [The hops of a transfer](hops-of-a-transfer.md)
 - [Checking transactions](checking-transactions.md)
 - [Expiry in transactions across groups](expiry-across-groups.md)
 - [One record of a key](one-record-of-a-key.md)
