@@ -166,3 +166,7 @@ Redis clients at three compute nodes, on the same eleven cores, with 24,000 in f
 | One that owns, and one for Redis | 282 | 7.2 |
 
 So `weir local up` gives Redis clients lanes of their own on a large machine, as a compute node does.
+
+## Since then
+
+The limit of an overloaded connection and its watch are gone, and a load has another limit. See [the port's one rule](one-rule-for-the-port.md).
