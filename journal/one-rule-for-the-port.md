@@ -101,11 +101,12 @@ The least delay is that of a round's mean, so one near owner does not set it. Al
 | --- | --- | --- |
 | 200,000 keys over 64 connections, round trips of 10 to 50 ms: seconds | 8.6, 9.3, 4.6, 6.4 | 3.2, 2.3, 2.5 |
 | Of 10 to 100 ms | 18.5, 21.8 | 7.5 |
+| 800,000 keys, of 10 to 50 ms, at a load average of over 140 | 74 | 21 |
 | One `redis-cli --pipe` beside a modest client: thousand keys a second | 414, 406, 409, 617 | 376, 669, 472 |
 | Twelve | 312, 287, 178, 207 | 251, 218, 298 |
 | Their refusals, thousands of 4,800 | 0, 0, 0, 70 | 230, 182, 0 |
 
-The C++ client loaded the first two in 2.2 and 3.1 s. Twelve loads still [outrun their owners' memory of uses](true-births.md#what-it-costs), and perhaps more often.
+The C++ client loaded the first three in 2.2, 3.1 and 10 s. Twelve loads still [outrun their owners' memory of uses](true-births.md#what-it-costs), and perhaps more often.
 
 ## Two needless refusals that I made
 
@@ -118,4 +119,4 @@ Both refused a batch whose client only waited. A tester (a model) found that a c
 
 - Sending a backlog's writes before its reads would save many, on paper. It does not help when only one lane stalls, as the others' reads are then truly later.
 - A lapse costs more than its stall. With round trips of 10 to 40 ms, stalls of 20 to 60 ms for a tenth of the time made ten lapses in 6 s, and 16% of the writes were refused. Without the stalls it was 0.7%.
-- Some writes wait a second after a stall of 300 ms. I guessed that an owner refuses a group's overtaken writes one round trip at a time, but it judges them before their order. The cause is not known. Some 70,000 writes were sent again as out of order.
+- Some writes wait a second after a stall of 300 ms. I guessed that an owner refuses a group's overtaken writes one round trip at a time, but it judges them before their order. It is no hot key either, as a load without any did the same. The cause is not known. Some 70,000 writes were sent again as out of order.
