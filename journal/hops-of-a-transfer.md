@@ -55,7 +55,8 @@ A program that delayed each packet by 3 ms stood between 3 + 3 nodes and the gen
 In the last two C++ runs of the last row, other work starved the cores, and a plain write took 270 and 1,160 ms. Some more runs of every build did not finish for that reason.
 
 The peak rose too, as most lookups are gone. With 100,000 accounts on those cores, the C++ client had 32,300 and 28,800 transfers a second before, and 37,500 and 38,500 after. Redis had 18,200 and 15,500, and then 18,000 and 22,500.
-A closed loop through Redis is still refused: 0.5% and 1.3% of it, against 0.8% and 1.0%. Its slowest transfers wait for over 90 ms, which the rule for late writes must refuse.
+A closed loop through Redis is still refused: 0.5% and 1.3% of it, against 0.8% and 1.0%. Two later runs had 3.4% and 1.2%.
+There the nodes counted 93% and 87% of the refusals as overtaken, and the rest as backlog. With a median of over 50 ms the slowest transfers pass their due time, while others keep using the busiest accounts. The rule for late writes must refuse those.
 
 ## At full size
 
