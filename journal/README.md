@@ -112,6 +112,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [The planner goes by shares, and cuts where a sample divides the load](shares-and-surges.md)
 - [A memory node gets no more than it keeps up with](slow-memory-nodes.md)
 - [A compute node's load follows its round trips](slow-spells.md)
+- [Ranges leave slow nodes, and nothing else moves meanwhile](resting.md)
 
 ## Redis clients
 

@@ -603,6 +603,8 @@ void Planner::PlaceCopies(Look& look) {
 std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) const {
   std::vector<ReplicaBalancer::Candidate> candidates;
   if (!look.plan.repairs.reconfigures.empty()) return candidates;
+  const auto has_risen = [&](const RangeView& view) { return traffic_.HasJustRisen(view.id()); };
+  const bool surges = std::ranges::any_of(look.cluster_view.ranges, has_risen);
   for (const RangeView& view : look.cluster_view.ranges) {
     const Pace& pace = paces_.at(view.id());
     if (!view.HasQuorum() || !view.served->learner.empty() ||
@@ -619,7 +621,7 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     // While owners keep changing, copies that followed them would never arrive.
     const bool stays = !budget_.restless();
     candidates.push_back({&view, is_new_tail, stays ? look.now - pace.owned_since : 0ns,
-                          has_laggard, !traffic_.idle()});
+                          has_laggard, !traffic_.idle(), surges && !has_risen(view)});
   }
   return candidates;
 }

@@ -68,8 +68,10 @@ BENCHMARK(History)
 void Restless(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     Hosts hosts(20, state.range(0), /*spread=*/1.2, /*lanes=*/2);
+    const auto count = static_cast<uint64_t>(state.range(2));
+    for (uint64_t i = 1; i < count; ++i) hosts.Split(Hosts::Key(Hosts::kKeyCount / count * i));
     hosts.state.spreads[""] = *Spread::Parse("", "0-9");
-    hosts.Rest(15s);
+    hosts.Rest(count > 1 ? 1min : 15s);
     hosts.Tally();
     hosts.restless = true;
     hosts.busy_percent = state.range(1);
@@ -83,8 +85,8 @@ void Restless(benchmark::State& state) {
   }
 }
 BENCHMARK(Restless)
-    ->ArgNames({"seed", "busy_percent"})
-    ->ArgsProduct({{1, 2, 3, 4}, {45, 65}})
+    ->ArgNames({"seed", "busy_percent", "ranges"})
+    ->ArgsProduct({{1, 2, 3, 4}, {45, 65}, {1, 750}})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

@@ -69,6 +69,7 @@ class ReplicaBalancer::Search {
     Duration owned_for{};
     bool has_laggard = false;
     bool is_loaded = false;
+    bool is_bystander = false;
     uint64_t bytes = 0;
     RelativeLoad relative_load;
     const Links* links = nullptr;
@@ -92,12 +93,14 @@ class ReplicaBalancer::Search {
          const std::vector<Candidate>& candidates)
       : replica_balancer_(replica_balancer), now_(now), placement_(placement) {
     ranges_.reserve(candidates.size());
-    for (const auto& [view, is_new_tail, owned_for, has_laggard, is_loaded] : candidates) {
+    for (const auto& [view, is_new_tail, owned_for, has_laggard, is_loaded, is_bystander] :
+         candidates) {
       Range range{view,
                   is_new_tail,
                   owned_for,
                   has_laggard,
                   is_loaded,
+                  is_bystander,
                   view->bytes(),
                   placement.RelativeLoadOf(*view),
                   &placement.LinksOf(*view),
@@ -153,7 +156,8 @@ class ReplicaBalancer::Search {
     return Find(
         [&](const Range& range, const Node& from) {
           const RelativeLoad& own = range.relative_load;
-          return !range.is_new_tail && Gain(own, from.LoadFor(own), leasts.at(own.spread)) > slack;
+          return !range.is_new_tail && !range.is_bystander &&
+                 Gain(own, from.LoadFor(own), leasts.at(own.spread)) > slack;
         },
         [=](const Range& range, const Node& from, const Node& to) {
           return Gain(range, from, to) > slack;

@@ -15,9 +15,10 @@ class ReplicaBalancer {
     const RangeView* view = nullptr;
     // It is about to take an ascending load, so it goes to the emptiest nodes while that is cheap.
     bool is_new_tail = false;
-    Duration owned_for{};      // By its present lane.
-    bool has_laggard = false;  // It goes only from a node that is swamped or full.
-    bool is_loaded = false;    // The cluster is not idle.
+    Duration owned_for{};       // By its present lane.
+    bool has_laggard = false;   // It goes only from a node that is swamped or full.
+    bool is_loaded = false;     // The cluster is not idle.
+    bool is_bystander = false;  // Of a surge that may pass, for which it need not make way yet.
   };
 
   // A node receives at most this many copies at a time, and beyond the first this many bytes.

@@ -85,9 +85,22 @@ TEST(ReplicaBalancer, CopiesDoNotChaseADriftingLoad) {
   trial.Fill(120).Run(30s);
   uint64_t front = 0;
   const auto drift = [&] { return Trial::Key((front += 2000) + trial.random() % 10'000'000); };
-  // At first it cannot be told from a surge, and a quarter of the copies may move.
-  EXPECT_LE(trial.CopiesDuring([&] { trial.Run(10s, drift); }), 90);
+  // At first it cannot be told from a surge, and a sixth of the copies may move.
+  EXPECT_LE(trial.CopiesDuring([&] { trial.Run(10s, drift); }), 60);
   EXPECT_LT(trial.CopiesDuring([&] { trial.Run(60s, drift); }), 10);
+}
+
+TEST(ReplicaBalancer, OtherCopiesDoNotFleeFromBusyKeysThatHop) {
+  Spread trial(4, 1, 8);
+  trial.Fill(120).RunUniform(40s);
+  trial.copied_bytes = 0;
+  for (int hop = 0; hop < 15; ++hop) {
+    const uint64_t spot = trial.random() % 1000 * (Trial::kKeyCount / 1000);
+    trial.Run(4s, [&] {
+      return trial.random() % 2 ? trial.Uniform() : Trial::Key(spot + trial.random() % 100'000);
+    });
+  }
+  EXPECT_LT(trial.copied_bytes / kMiB, 750) << "of 11,520";
 }
 
 TEST(ReplicaBalancer, RangesThatComeOneByOneEndOnFewLinksToo) {

@@ -325,6 +325,10 @@ void Traffic::Normalize(const ClusterView& cluster_view) {
   total_share_ = 1;
 }
 
+bool Traffic::HasJustRisen(RangeId range) const {
+  return now_ < ranges_.at(range).risen_at + kPassingTime;
+}
+
 bool Traffic::Ascends(RangeId range) const { return ranges_.at(range).rises >= kRisesMin; }
 
 bool Traffic::MayCut(RangeId range) const {

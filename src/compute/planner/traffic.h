@@ -45,6 +45,8 @@ class Traffic {
   bool surged() const { return surged_; }
   bool wary() const { return now_ < wary_until_; }
 
+  // Whether its share has risen so lately that this may yet pass.
+  bool HasJustRisen(RangeId range) const;
   // Whether the median of the keys in use has only risen lately, as with time-ordered keys.
   bool Ascends(RangeId range) const;
   // False while its load is new or ascends, and for a while after a sample did not divide it.

@@ -1,0 +1,80 @@
+# Ranges leave slow nodes, and nothing else moves meanwhile
+
+**A range moves when its node is slow now and another would carry it better. A fine balance is sought only while the layout lasts.**
+
+## The problem
+
+On 20 + 40 machines under a steady load, the planner of b088940c moved ranges 2,700 times in 11 minutes. A move holds up every Redis pipeline. A run of 9e33778d, with about 200 s of load, gave the reasons:
+
+| Reason | Moves | What set it off |
+| --- | --- | --- |
+| To even out the lanes | 519 | Noise, and other moves: see below |
+| Back from a standby | 223 | As many take-overs, in stalls that were mostly under 50 ms |
+| For fewer links | 193 | The moves above, which each add up to three links |
+| Off a slow node | 114 | Real spells |
+| For a spread | 101 | The first layout, but for 15 |
+| Cuts for even lanes; for load | 45; 26 | The same |
+
+Orphans, drains, joins and lapsed leases also change owners. They were rare, and are needed. Copies changed 118 times, 77 of them for the first layout.
+
+**All those moves hardly relieved the slow nodes.** Four or five of twenty had most late writes, with round trips of 13 to 33 ms against 7. Most of those still took over 100,000 writes a second, where the others took 140,000.
+
+- **A weight was a handicap, added to a lane's load.** A lane has two ranges, so none left until the weight was under a half. The planner cut ranges to even out the rest.
+- **Every change of a weight moved healthy lanes' ranges too,** on the way down and for 90 s on the way up. The nodes that got the most ranges for evenness were the slowest five.
+- **Lanes over 50% busy made the balance fine again, and those over 60% ended all relief.** Through proxies they were 50% to 70% busy. Much of that is the cost of their turns: a lane with under a third of the load was still two thirds as busy.
+- **An emptied node changed the division.** With 38 lanes the planner aims at 114 ranges instead of 80, so every range was within 5% of being hot.
+
+## The model
+
+`planner_benchmark --benchmark_filter=Restless` now has hosts that were fitted to that run by eye. A host takes 15% to 45% of the core that moves a machine's packets, in spells of 20 s and of 1 s, and a quarter of the hosts do so most of the time.
+A round trip follows that core's queue, so it is 7 ms at an even load, 9 at 1.25 times that, and 15 at 1.5 times. **The last figure is a guess,** from the tunnel's CPU and from a run at twice the load. Late writes follow the round trip as they did there.
+The old planner makes 177 moves a minute in it, and made 270 to 440 on the machines.
+
+These are means of four seeds over five minutes. "Held" is the time for which some owner or move holds up the pipelines.
+
+| Design | Moves a minute | Late, % | Held, % | Links | Ranges |
+| --- | --- | --- | --- | --- | --- |
+| No moves but the returns from standbys | 27 | 4.1 | 83 | 4.1 | 84 |
+| As it was | 177 | 2.1 | 57 | 7.0 | 132 |
+| As it was, with lanes 65% busy | 49 | 4.0 | 81 | 6.9 | 129 |
+| That with a tolerance of 50%, and weights that rise for ten minutes | 102 | 3.3 | 67 | 7.0 | 98 |
+| And fall three times as slowly, and rise for five | 64 | 3.0 | 66 | 6.5 | 100 |
+| **Relief by pressure (chosen),** at either busy share | 63 | 1.8 | 52 | 7.7 | 86 |
+
+So the moves were not all waste: without them twice as many writes are late. And a coarser balance alone makes it worse, as it fills both lanes of one good node, which then turns slow.
+
+## The rule
+
+A node's **pressure** is its load divided by its weight. While a node is slow its weight falls, and a range leaves it as soon as its pressure is a fifth above what the best other node's would become.
+
+- So the harm so far must have paid for the move, and a worse taker needs more of it. A blip moves nothing.
+- It ends when the node is quick again, which is often at half its load.
+- It goes by nodes, since their lanes share the slow network.
+- A node that has recovered is the best taker for the next spell, so most ranges need no move back.
+
+Two such moves or take-overs within half a minute make the cluster restless. It then evens out only lanes that are 40% above the mean or nearly empty, cuts nothing for evenness, and moves for links twice a minute.
+
+That replaced the emptying of nodes, with its closed lanes, and the tolerance that rose by degrees.
+
+| Variant, of a draft with 48 to 59 moves and 1.9% to 2.2% late | Moves a minute | Late, % |
+| --- | --- | --- |
+| Ranges never return from a standby | 52 | 1.75, but with 8.9 links |
+| They return to nodes of any weight over 0.3 | 51 | 2.0 |
+| No margin | 70 | 1.7 |
+| Weights fall by the fourth power of a round trip that is smoothed over a second | 70 | 2.2 |
+| And copies follow their owners | 70 | 2.2; half a link fewer, for 8 GiB of copies |
+| Slow from 1.8 times the usual round trip instead of 1.5, in the final form | 56 | 2.0 |
+
+The fourth power overshot, since the smoothed round trip was still long after the first range had left. The weight now falls by the lesser of that and the latest one.
+
+**The aim of a tenth as many moves is missed: the model has about a third.** No variant came below 44 a minute. Half of the 63 relieve a spell, and most others return from a standby.
+
+## Standbys
+
+A take-over lasted 34 ms on those machines, or five round trips, and the standby had waited for four. So beyond round trips of 5.5 ms the write is late anyway, where [the rule](patient-standbys.md) had assumed 6.25.
+Of the lanes' logged stalls of over 20 ms, 262 were under 30 ms, 70 under 50, and 26 longer. The patience is now 60 ms at round trips of 6.5 ms, where it was 34. The model leaves that out.
+
+## Lost leases
+
+The 766 lines were few spells. When a round trip takes nearly as long as a lease, each answer begins one that runs out at once. Three nodes had 89 of the 129 lines in the later run.
+The lapses are right, and stay. A spell now gets one line in the log, and `weir_lease_fences_total` counts them all. That mends the log, and makes no write quicker.
