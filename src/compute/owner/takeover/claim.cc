@@ -151,7 +151,13 @@ void Claim::TakeOver() {
   } else if (!source_ && HasOtherLanes(lane_.directory)) {
     source_ = {.lane = lane_.options.lane_id};  // The first guess.
   }
-  takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
+  const auto on_move = [this](const Route& coming) {
+    // A move on old news might send the clients of other keys here too.
+    const std::optional<Route> known = lane_.directory.Find(coming.range.bounds.start);
+    if (known && known->epoch < coming.epoch && known->range.bounds == coming.range.bounds)
+      host_.OnArriving(coming);
+  };
+  takeover_.emplace(lane_, take_, commit_, on_move, [this](std::optional<Adoption> adoption) {
     adoption ? Adopt(*std::move(adoption)) : End();
   });
 }

@@ -21,6 +21,8 @@ class Claim final : Replicator::Listener, Joiner::Listener {
    public:
     // That of any sealed range on this lane; null if none fits.
     virtual const JoinPayload* JoinPayloadFor(const log::RangeState& lower) = 0;
+    // It fences a live owner, whose clients had better come here at once.
+    virtual void OnArriving(const Route& route) = 0;
     virtual void OnServing(Claim& claim) = 0;
     virtual void OnStoppedServing(Claim& claim) = 0;
     // It has logged a seal, or adopted one.

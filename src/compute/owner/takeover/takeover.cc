@@ -64,11 +64,12 @@ bool HasIntactTail(RangeId range, const wire::Fence::Reply& reply) {
 
 }  // namespace
 
-Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
+Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, OnMove on_move, Done done)
     : lane_(lane),
       take_(std::move(take)),
       planned_epoch_(take_.epoch),
       own_commit_(own_commit),
+      on_move_(std::move(on_move)),
       done_(std::move(done)),
       nodes_(take_.range.replicas),
       evidence_{.replicas = take_.range.replicas, .committed = own_commit},
@@ -103,6 +104,7 @@ void Takeover::AttemptIfAbleToCommit() {
                           if (!passed) return std::exchange(done_, nullptr)(std::nullopt);
                           commit_check_.reset();
                           obstacle_ = usual;
+                          if (take_.optional) on_move_({take_.range, epoch_, lane_.options.lane_id});
                           Attempt();
                         });
 }

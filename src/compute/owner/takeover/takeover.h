@@ -69,8 +69,11 @@ class Takeover {
   // this object.
   using Done = absl::AnyInvocable<void(std::optional<Adoption>)>;
 
+  // Gets the route that a move will make, as its first fences leave.
+  using OnMove = absl::AnyInvocable<void(const Route&)>;
+
   // `own_commit` is how far this lane has itself seen the range's log commit.
-  Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done);
+  Takeover(Lane& lane, wire::Take take, log::Rank own_commit, OnMove on_move, Done done);
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
@@ -121,6 +124,7 @@ class Takeover {
   wire::Take take_;
   const Epoch planned_epoch_;
   const log::Rank own_commit_;
+  OnMove on_move_;
   Done done_;
 
   Names nodes_;  // All that were ever named.
