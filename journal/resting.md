@@ -69,6 +69,35 @@ The fourth power overshot, since the smoothed round trip was still long after th
 
 **The aim of a tenth as many moves is missed: the model has about a third.** No variant came below 44 a minute. Half of the 63 relieve a spell, and most others return from a standby.
 
+### With 750 ranges
+
+| Design | Moves a minute | Of those, back from standbys | Late, % | Links |
+| --- | --- | --- | --- | --- |
+| As it was | 608 | 128 | 2.2 | 9.0 |
+| As above | 380 | 185 | 1.9 | 13.6 |
+| And ranges return to nodes of a weight over 0.4, not 0.75 | 363 | 219 | 1.9 | 12.4 |
+| **And a rare round for links moves up to 31 ranges, not 11 (chosen)** | 346 | 181 | 1.8 | 10.9 |
+
+Links are the price, as ranges that stay with their standbys scatter. With 80 ranges the third row has 55 moves a minute, 1.85% late and 7.7 links.
+
+## What a move costs
+
+The scenario `PlannedMove` has 4 ms between any two machines, and requests every millisecond. These are the longest waits in six moves.
+
+| The clients hear of the move | A write, ms | A lookup, ms |
+| --- | --- | --- |
+| No move | 17 | 24 |
+| Once the new owner serves, as before | 41 to 49 | 41 to 42 |
+| **As its fences leave, as from a standby (chosen)** | 32 | 40 to 41 |
+| A round trip earlier, and leave their calls with the old owner: "Tell a moving range's clients a round trip before its fences" | 37 to 48 | 47 to 55 |
+
+I had expected 25 ms of the last, since no call would fail. Probably the client spoils it: it takes back calls that are 16 ms old if their range has moved, and those then wait for the whole take-over. Lookups still wait for the start record.
+
+## Busy keys that hop
+
+A surge cannot be told from a load that will pass, so the first three are chased. But the copies of other ranges also fled from the memory nodes that a surge had landed on. They now stay for its first 10 s.
+In a pretend cluster with 11 GiB of copies, fifteen hops of 4 s made 438 to 580 MiB be copied, against 808 to 1,120, in four seeds. A drifting load moves 50 copies of 360, against 83. The 21 cuts and 24 to 42 moves of owners remain.
+
 ## Standbys
 
 A take-over lasted 34 ms on those machines, or five round trips, and the standby had waited for four. So beyond round trips of 5.5 ms the write is late anyway, where [the rule](patient-standbys.md) had assumed 6.25.

@@ -913,7 +913,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     }
   }
 
-  void OnArriving(const Route& route) override { move_feed_.Publish({route}); }
+  void OnArriving(const Route& route) override { move_feed_.Publish({route, /*tentative=*/true}); }
 
   void OnSealed(Claim& claim) override { sealed_.insert(claim.id()); }
 

@@ -19,7 +19,7 @@ constexpr size_t kAdoptionsPerLookMax = 256;
 // long.
 constexpr Duration kCalmTime = 1s;
 // It does not return to a slower node, which would only lose it again.
-constexpr double kHomeWeightMin = 0.75;
+constexpr double kHomeWeightMin = 0.4;
 // The budget holds a move for each piece, or for this share of the ranges, and at least so many.
 constexpr size_t kBudgetDivisor = 3;
 constexpr size_t kBudgetSizeMin = 8;
@@ -526,7 +526,9 @@ std::vector<LaneBalancer::Move> Planner::CutLinks(const Look& look) {
   };
   LaneBalancer balancer = Weigh(look, nullptr, may_move);
   const double tolerance = kToleranceMin * 3 / 4 * balancer.MeanLoad();
-  const size_t count_max = std::max<size_t>(2, look.cluster_view.ranges.size() / 64);
+  // Moves at one time hold a pipeline up only once, so rare rounds are larger.
+  const size_t count_max =
+      std::max<size_t>(2, look.cluster_view.ranges.size() / (budget_.restless() ? 24 : 64));
   return std::move(balancer).CutLinks(tolerance, std::min(count_max, budget_.left()));
 }
 

@@ -32,9 +32,6 @@ constexpr int kRecheckPatience = 4;
 constexpr Duration kSplitBackoff = 256ms;
 // Until it has grown to this, voters that have all restarted wait for the witnesses too.
 constexpr Duration kWitnessBackoff = 8ms;
-// A move's clients are told a round trip before its fences. So what they have sent to the last
-// owner still commits there, and the rest waits here, where it would otherwise fail there first.
-constexpr Duration kNoticeMax = 10ms;
 
 Counter rechecks("weir_owner_takeover_rechecks_total",
                  "Attempts at a take-over that needed a round trip to check their fences");
@@ -103,14 +100,13 @@ void Takeover::AttemptIfAbleToCommit() {
   Descriptor range = take_.range;
   range.replicas = nodes_;
   commit_check_.emplace(lane_, std::move(range), take_.optional ? kMove : kFailOver,
-                        [this, usual = std::move(usual), began = lane_.loop.now()](bool passed) {
+                        [this, usual = std::move(usual)](bool passed) {
                           if (!passed) return std::exchange(done_, nullptr)(std::nullopt);
                           commit_check_.reset();
                           obstacle_ = usual;
-                          if (!take_.optional) return Attempt();
-                          // The check has taken about one round trip.
-                          on_move_({take_.range, epoch_, lane_.options.lane_id});
-                          retry_.After(std::min(lane_.loop.now() - began, kNoticeMax));
+                          if (take_.optional)
+                            on_move_({take_.range, epoch_, lane_.options.lane_id});
+                          Attempt();
                         });
 }
 

@@ -67,7 +67,7 @@ class PlannedMove : public Scenario {
   int write_count_ = 0;
 };
 
-TEST_F(PlannedMove, HoldsRequestsUpForLittleMoreThanOneRoundTrip) {
+TEST_F(PlannedMove, HoldsRequestsUpForAboutTwoRoundTrips) {
   const auto [usual_write, usual_read] = UseFor(300ms);
   for (size_t round = 1; round <= 6; ++round) {
     const wire::Take take{.range = route().range, .epoch = route().epoch, .optional = true};
@@ -76,10 +76,9 @@ TEST_F(PlannedMove, HoldsRequestsUpForLittleMoreThanOneRoundTrip) {
                      : scene_.BeginCall(take, [](const auto& /*result*/) {});
     });
     const auto [write, read] = UseFor(500ms);
-    fmt::print("{} {} {} {}\n", usual_write/1.0ms, usual_read/1.0ms, write/1.0ms, read/1.0ms);
     EXPECT_EQ(route().owner.node, scene_.compute(round % 2).name());
-    EXPECT_LT((write - usual_write) / kLag, 3) << "round " << round;
-    EXPECT_LT((read - usual_read) / kLag, 3) << "round " << round;
+    EXPECT_LT((write - usual_write) / kLag, 5) << "round " << round;
+    EXPECT_LT((read - usual_read) / kLag, 5) << "round " << round;
   }
 }
 
