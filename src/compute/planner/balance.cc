@@ -30,7 +30,7 @@ void LaneBalancer::AddLane(const std::string& node, bool closed, Fitness fitness
     nodes_.push_back({.name = node, .weight = fitness.weight, .slow = fitness.slow});
   ++nodes_[index].lane_count;
   nodes_[index].load += fitness.handicap;
-  lanes_.push_back({index, closed, fitness.strained || fitness.slow, fitness.handicap});
+  lanes_.push_back({index, closed, fitness.strained, fitness.handicap});
 }
 
 void LaneBalancer::Add(size_t lane, Item item, std::span<const std::string> replicas,

@@ -21,9 +21,8 @@ class LaneBalancer {
     absl::InlinedVector<uint32_t, 4> replicas;  // Add() numbers them.
   };
   struct Fitness {
-    // A lane that is strained or slow is given nothing while another open one is neither.
-    bool strained = false;
-    double handicap = 0;  // Counts as load.
+    bool strained = false;  // It is given nothing while another open lane is not.
+    double handicap = 0;    // Counts as load.
     // These are the same for all lanes of a node. See SlowNodes.
     double weight = 1;
     bool slow = false;

@@ -18,8 +18,9 @@ constexpr size_t kAdoptionsPerLookMax = 256;
 // A range that a standby has taken stays for so long, and until its lane has had no stall for so
 // long.
 constexpr Duration kCalmTime = 1s;
-// It does not return to a slower node, which would only lose it again.
-constexpr double kHomeWeightMin = 0.4;
+// If it is taken again within that time of its return, it stays so many times as long, up to that.
+constexpr int kStayFactor = 4;
+constexpr Duration kStayMax = 16s;
 // The budget holds a move for each piece, or for this share of the ranges, and at least so many.
 constexpr size_t kBudgetDivisor = 3;
 constexpr size_t kBudgetSizeMin = 8;
@@ -135,7 +136,7 @@ struct Planner::Look {
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
     if (!view.served || !view.served->home || IsDrained(*view.served->home)) return std::nullopt;
-    if (slow_nodes.weight(view.served->home->node) < kHomeWeightMin) return std::nullopt;
+    if (slow_nodes.shunned(view.served->home->node)) return std::nullopt;
     return LaneOf(*view.served->home);
   }
 
@@ -218,10 +219,12 @@ void Planner::UpdatePaces(const Look& look) {
       if (pace.route.range.id == 0 || pace.route.range.bounds != view.bounds())
         pace.reshaped_at = look.now;
       if (pace.route.owner != view.route.owner) {
-        pace.owned_since = look.now;
+        const bool bounced = look.now < std::exchange(pace.owned_since, look.now) + kCalmTime;
         const bool was_given = std::exchange(pace.given_to, std::nullopt) == view.route.owner;
         const std::optional<size_t> lane = look.LaneOf(pace.route.owner);
         if (lane && !was_given) losing_lanes.insert(*lane);
+        if (view.served->home)
+          pace.stay = std::clamp(bounced ? kStayFactor * pace.stay : 0ns, kCalmTime, kStayMax);
       }
       pace.route = view.route;
       pace.busy_until = {};
@@ -310,7 +313,8 @@ void Planner::ReturnRanges(Look& look) {
     const LaneId& home = look.lanes[*lane];
     // If the standby stalls too, the range's own load may be the cause.
     if (is_calm(home) && (is_calm(view.route.owner) || look.IsDrained(view.route.owner)) &&
-        IsGreeted(look, home) && look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
+        IsGreeted(look, home) &&
+        look.now >= paces_.at(view.id()).owned_since + paces_.at(view.id()).stay) {
       Give(look, view, home, "whose stall is over");
     }
   }
@@ -548,8 +552,9 @@ LaneBalancer Planner::Weigh(const Look& look, const Spread* spread,
         std::max(strain_.handicap(lane_id), 1 - slow_nodes_.weight(lane_id.node));
     const bool is_closed = look.IsDrained(lane_id);
     balancer.AddLane(lane_id.node, is_closed,
-                     {strain_.strained(lane_id), is_closed ? 0 : handicap * fair_load,
-                      slow_nodes_.weight(lane_id.node), slow_nodes_.slow(lane_id.node)});
+                     {strain_.strained(lane_id) || slow_nodes_.shunned(lane_id.node),
+                      is_closed ? 0 : handicap * fair_load, slow_nodes_.weight(lane_id.node),
+                      slow_nodes_.slow(lane_id.node)});
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];

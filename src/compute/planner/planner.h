@@ -102,6 +102,7 @@ class Planner {
     Instant busy_until;
     Instant reshaped_at;
     Instant owned_since;
+    Duration stay{};  // With the standby that last took it.
     Instant moved_at = Instant::min();
     Instant lacks_copy_since = Instant::max();
     int looks_unowned = 0;

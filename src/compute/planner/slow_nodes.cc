@@ -21,6 +21,7 @@ constexpr double kSlowMsMin = 11;
 // times that round trip, and in 0.2 s at three times.
 constexpr double kFallSeconds = 40;
 constexpr double kRiseSeconds = 90;  // From 0 to 1.
+constexpr double kShunnedWeight = 0.4;
 // The weights stay so high that the nodes that are well would be no busier than this. Much of a
 // lane's time goes into its turns, whatever their load, so they will be less.
 constexpr double kBusyShareMax = 0.85;
@@ -41,6 +42,10 @@ double SlowNodes::weight(const std::string& node) const {
 bool SlowNodes::slow(const std::string& node) const {
   const auto found = nodes_.find(node);
   return found != nodes_.end() && found->second.slow;
+}
+
+bool SlowNodes::shunned(const std::string& node) const {
+  return slow(node) || weight(node) < kShunnedWeight;
 }
 
 bool SlowNodes::any_slow() const {

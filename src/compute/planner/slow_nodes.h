@@ -21,6 +21,8 @@ class SlowNodes {
   double weight(const std::string& node) const;
   bool slow(const std::string& node) const;
   bool any_slow() const;
+  // It is slow, or was lately, and is to be given nothing. Without ranges it would look well.
+  bool shunned(const std::string& node) const;
   // Whether most nodes could take more load.
   bool have_room() const { return have_room_; }
 

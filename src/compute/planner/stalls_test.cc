@@ -45,6 +45,33 @@ TEST_F(StallsTest, RangesStayWithTheirStandbyUntilBothLanesAreCalm) {
   EXPECT_EQ(Owners(), before);
 }
 
+TEST_F(StallsTest, ARangeThatIsLostAsSoonAsItReturnsStaysAwayEverLonger) {
+  TestCluster::Range& range = trial.At("");
+  const LaneId home = range.route.owner;
+  for (const Instant end = trial.now + 30s; trial.now < end; Serve(kLookPause)) {
+    if (range.route.owner != home) continue;
+    Serve(kLookPause);
+    trial.Give("", {home.node == "c1" ? "c2" : "c1"});
+    range.home = home;
+  }
+  EXPECT_EQ(trial.take_count, 3);
+}
+
+TEST(Stalls, TheBurstAfterAMoveIsNoSurge) {
+  Trial trial(4, 1);
+  trial.Form().Run(40s, [&] { return trial.Uniform(); });
+  const size_t count = trial.ranges.size();
+  trial.Give("", {trial.At("").route.owner.node == "c1" ? "c2" : "c1"});
+  for (const uint64_t factor : {0, 8, 1, 1, 1}) {
+    for (int i = 0; i < 1000; ++i) {
+      const std::string key = trial.Uniform();
+      trial.Use(key, &trial.At(key) == &trial.At("") ? 100 * factor : 100);
+    }
+    trial.Look();
+  }
+  EXPECT_EQ(trial.ranges.size(), count);
+}
+
 // In an overload lanes lose all their ranges at random, and whenever they get over two at once.
 TEST(Stalls, MovesThatMakeLanesLoseRangesComeToAnEnd) {
   Trial trial(6, 1);

@@ -199,9 +199,9 @@ class Hosts : public Trial {
       const double steal = NextSteal(host);
       const double load = host.offered / kRateEach;
       const double busy = std::min((0.15 + 0.45 * load) / (1 - steal), 0.96);
-      const double round_trip_ms =
-          (2.5 + 1.5 / (1 - busy) + 10 * steal + 0.08 * static_cast<double>(links[name].size())) *
-          std::exp(0.2 * Noise());
+      const double round_trip_ms = (2.5 + 1.5 / (1 - busy) + 80 * steal * steal +
+                                    0.08 * static_cast<double>(links[name].size())) *
+                                   std::exp(0.2 * Noise());
       distances[name] = 1us * static_cast<int>(1000 * round_trip_ms);
       const double late = std::clamp(0.013 * (round_trip_ms - 10), 0.0, 0.45);
       sums_.late_percent += 100 * late * load / static_cast<double>(hosts_.size());

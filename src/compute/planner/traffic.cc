@@ -31,6 +31,8 @@ constexpr uint32_t kSwampedBusyPercent = 50;
 constexpr double kSurgeShareMin = 0.5;
 constexpr double kSurgeFactor = 2.5;
 constexpr double kComparableShareMin = 0.05;
+// For so long after a move, a range's burst is of the requests that have waited for that.
+constexpr Duration kCatchUpTime = 1s;
 
 // Two rises that pass within the first time, and lie within the second, make the planner wary for
 // the third. It then believes a rise after the fourth.
@@ -131,6 +133,7 @@ void Traffic::FollowSplits(const ClusterView& cluster_view) {
     if (reshaped && now_ > loaded_at_ + kLateSplitTime) informed_until_ = Instant::min();
     FollowBusyKey(*view, history);
     if (view->served == nullptr || history.route != view->route) {
+      if (!is_new && history.route.owner != view->route.owner) history.moved_at = now_;
       history.operations.reset();
       history.route = view->route;
     }
@@ -292,7 +295,8 @@ void Traffic::BelieveSurges(const std::vector<History*>& lane) {
   }
   const double least_rise = rises.size() > 1 ? std::max(std::ranges::min(rises), 1.0) : 1;
   for (History* one : lane) {
-    if (one->slices.empty()) continue;
+    const bool catches_up = one->evidence >= kYoungEvidence && now_ < one->moved_at + kCatchUpTime;
+    if (one->slices.empty() || catches_up) continue;
     const double usual = one->share * least_rise;
     const bool surges =
         latest(one) >= kSurgeFactor * usual && latest(one) >= usual + kSurgeShareMin * fair_share_;

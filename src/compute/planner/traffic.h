@@ -80,6 +80,7 @@ class Traffic {
     Route route;
     std::optional<uint64_t> operations;  // As last counted for this route.
     std::optional<double> latest_rate;   // If the last measurement covered it.
+    Instant moved_at = Instant::min();
     bool is_new = true;
     std::shared_ptr<const Whole> whole;
     std::string busy_key;
