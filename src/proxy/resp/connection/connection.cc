@@ -137,8 +137,11 @@ size_t Connection::OnData(std::string_view bytes) {
   record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty() && pipeline_.empty()) burst_ = {};
-  // Or a lane that is behind would read only as much as it serves, and never see its backlog.
-  if (wait_ == Wait::kInput && bytes.size() >= kReadAheadSize && IsLaneBehind()) {
+  // Or a lane that is behind would read only as much as it serves, and never see its backlog. But a
+  // large command is parsed as it comes, since Shed() can refuse it only then.
+  const bool are_small =
+      next_end_ > 0 && received_size_ - bytes.size() - next_start_ < kReadAheadSize;
+  if (wait_ == Wait::kInput && are_small && bytes.size() >= kReadAheadSize && IsLaneBehind()) {
     wait_ = Wait::kTurn;
     shared_.connection_scheduler.Call(*this);
   }
