@@ -26,7 +26,7 @@ Orphans, drains, joins and lapsed leases also change owners. They were rare, and
 
 ## The model
 
-`planner_benchmark --benchmark_filter=Restless` now has hosts that were fitted to that run by eye. A host takes 15% to 45% of the core that moves a machine's packets, in spells of 20 s and of 1 s, and a quarter of the hosts do so most of the time.
+`planner_benchmark --benchmark_filter=Restless` has hosts that were fitted to that run by eye. A host takes 15% to 45% of the core that moves a machine's packets, in spells of 20 s and of 1 s, and a quarter of the hosts do so most of the time.
 A round trip follows that core's queue, so it is 7 ms at an even load, 9 at 1.25 times that, and 15 at 1.5 times. **The last figure is a guess,** from the tunnel's CPU and from a run at twice the load. Late writes follow the round trip as they did there.
 The old planner makes 177 moves a minute in it, and made 270 to 440 on the machines.
 
@@ -80,6 +80,35 @@ The fourth power overshot, since the smoothed round trip was still long after th
 
 Links are the price, as ranges that stay with their standbys scatter. With 80 ranges the third row has 55 moves a minute, 1.85% late and 7.7 links.
 
+## On the machines
+
+"Move ranges off slow nodes, and leave the rest alone meanwhile" ran on 20 + 40 machines, in turn with 9e33778d and beside other changes. Each figure is one run, and the hosts took more CPU during the new build's: up to 3 cores against 2.2.
+
+| | 9e33778d | New | New, with a patch that stops all but the returns from standbys |
+| --- | --- | --- | --- |
+| Proxies: take-overs a second | 6.6 | 0.9 | |
+| Their median write, ms; refused | 72; 0.6% | 68; 0.7% | 80; 2.1% |
+| C++ client: take-overs a second | 4.6 | 3.9 | |
+| Its late writes | 2.8% | **4.5%** | Not comparable |
+
+Through proxies, the slow nodes were held at about a quarter of a load, and the busiest node at 1.3. The C++ run began just after its accounts were loaded, and the planner's log of it showed three faults that the model lacks.
+
+- **Ranges bounced.** Standbys took them from a slow node as soon as they were back, every 1.2 s. A range that is lost within a second of a move now stays four times as long, up to 16 s.
+- **A range's burst after its move was believed to be a surge,** and the range was cut in three. For a second after a move, no surge is believed of a range whose share is well known.
+- **An emptied node was soon the best taker again,** and its round trips were 11 to 22 ms even at a quarter of a load. A node now gets nothing while its weight is under 0.4.
+
+That run had neither these three, nor the changes for 750 ranges, nor those of the next two sections. The model's slow hosts were then made slower at a low load, so the benchmark now gives this:
+
+| Design | Moves a minute | Late, % | Held, % | Links |
+| --- | --- | --- | --- | --- |
+| 9e33778d | 210 | 3.5 | 74 | 7.2 |
+| With lanes 65% busy | 49 | 4.9 | 90 | 6.9 |
+| Before those three | 77 | 3.5 | 74 | 8.4 |
+| **With them (chosen)** | 77 | 3.5 | 74 | 8.4 |
+| And nothing under a weight of 0.5 | 77 | 3.7 | 75 | 8.6 |
+
+So the model shows no gain from them. They rest on the log.
+
 ## What a move costs
 
 The scenario `PlannedMove` has 4 ms between any two machines, and requests every millisecond. These are the longest waits in six moves.
@@ -107,3 +136,10 @@ Of the lanes' logged stalls of over 20 ms, 262 were under 30 ms, 70 under 50, an
 
 The 766 lines were few spells. When a round trip takes nearly as long as a lease, each answer begins one that runs out at once. Three nodes had 89 of the 129 lines in the later run.
 The lapses are right, and stay. A spell now gets one line in the log, and `weir_lease_fences_total` counts them all. That mends the log, and makes no write quicker.
+
+## What is left
+
+- A node has about one more link than before, and two with 750 ranges. Without any relief it would have four, where it has eight. Copies do not follow their owners while the cluster is restless.
+- Standbys still take many ranges when a load begins, as their patience dates from the idle round trips.
+- A slow node that has no ranges looks well, so it is tried again about every half minute.
+- A surge into a quiet prefix still makes writes late, both before it is cut up and while it is.

@@ -2,6 +2,8 @@
 
 **Each compute node has a weight. It falls within a second or two while the node's round trips are long, and rises over a minute and a half.**
 
+[Relief by pressure](resting.md) has since changed what a weight does.
+
 ## The problem
 
 On 20 + 40 machines a few compute machines had nearly all late writes. The planner emptied such a node after about ten seconds, for at least two minutes, and at most two of twenty.

@@ -99,8 +99,8 @@ TEST_F(SlowNodesTest, SpellsMoveRangesOnlyOffTheNodesThatAreSlow) {
   for (int spell = 0; spell < 8; ++spell) {
     const std::string slow = fmt::format("c{}", spell);
     SetAll(trial.distances, 5ms);
-    trial.distances[slow] = 25ms;
-    for (const Instant end = trial.now + 8s; trial.now < end;) {
+    for (const Instant end = trial.now + 15s; trial.now < end;) {
+      trial.distances[slow] = ShareOf(slow) > 0.5 ? 18ms : 8ms;
       Use();
       const auto before = trial.ranges;
       for (const Plan::Take& take : trial.Look().takes)
