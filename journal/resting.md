@@ -143,3 +143,5 @@ The lapses are right, and stay. A spell now gets one line in the log, and `weir_
 - Standbys still take many ranges when a load begins, as their patience dates from the idle round trips.
 - A slow node that has no ranges looks well, so it is tried again about every half minute.
 - A surge into a quiet prefix still makes writes late, both before it is cut up and while it is.
+
+`benchmarks/stalls.py` with five compute nodes, where no node counts as slow, shows no change. In three pairs side by side on four crowded cores, 3.5%, 2.3% and 0.9% of the writes were late, against 4.4%, 1.3% and 0.8% for 9e33778d. Both made about 20 moves.
