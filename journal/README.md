@@ -100,6 +100,7 @@ A file describes the code as it was then. [The manual](../README.md#documentatio
 - [Missing evidence counts against a copy](old-disks.md)
 - [A node that took no part in a recovery never joins again](histories.md)
 - [A compute node asks the memory nodes before it believes etcd](hearing-the-memory-nodes.md)
+- [Serving without etcd](serving-without-etcd.md)
 
 ## Ranges and their places
 

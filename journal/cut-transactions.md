@@ -44,4 +44,4 @@ It is taken from what the copy has applied, so it may be a record or two early. 
 
 ## Tests
 
-`CutTransfers` in `src/testing/sim/scenarios/recoveries_test.cc`, and `CutTransactions` in `src/control/recovery/reopening_test.cc`.
+`CutTransfers` in `src/testing/sim/scenarios/recoveries_test.cc`, and `CutTransactions` in `src/control/recovery/reopening_test.cc`. `test_a_recovery_names_a_transfer_that_it_leaves_in_half` shows the list that cannot be given, and is expected to fail.

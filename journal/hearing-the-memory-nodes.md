@@ -43,7 +43,7 @@ My first version put a running node's doubt into its mark too. A power cut befor
 
 ## What is left
 
-A node that knows better must answer before the range reopens. If it starts later, it counts the setback, but the copies have then caught up with each other.
+At first a node that knew better had to answer before the range reopened. [Now it is waited for](bugs/a-late-node-knows-better.md).
 A node that is silent at a compute node's start is asked twice a second, so it may answer a take-over's calls for that long before it is heard.
 
 A node's saved testimony is up to 2 s old. A running node notices more, as it remembers each mark.

@@ -155,13 +155,13 @@ def refuses_for_fear_of_an_owner(cluster):
     return done.returncode == 1 and "compute-0 may only be cut off" in done.stderr
 
 
-def recover_during_a_partition(folder, spare_is_known):
+def recover_during_a_partition(folder, spare_is_known, flags=""):
     """Returns what the old side answers just after a recovery that took it for stopped."""
     network = Network()
     old_side = ("compute-0", "memory-0", "memory-1")
     with managed_cluster(folder / "cluster") as cluster:
         # With one lane in all, the range cannot change its owner before the cut.
-        cluster.up(compute=1, compute_lanes=1, compute_args=FIXED)
+        cluster.up(compute=1, compute_lanes=1, compute_args=f"{FIXED} {flags}")
         write(cluster.redis(), ROWS)
         if spare_is_known:
             cluster.run("local", "add", "memory")
@@ -198,6 +198,25 @@ def with_half_the_memory_nodes_cut_off(folder):
 
 def test_given_up_nodes_stop_serving_although_they_are_cut_off(tmp_path):
     in_own_process(with_half_the_memory_nodes_cut_off, tmp_path)
+
+
+def with_most_memory_nodes_cut_off_from_an_owner_that_requires_etcd(folder):
+    assert b"old" not in recover_during_a_partition(folder, False, "--require-etcd")
+
+
+def test_given_up_nodes_that_were_the_majority_stop_serving_if_etcd_is_required(tmp_path):
+    in_own_process(with_most_memory_nodes_cut_off_from_an_owner_that_requires_etcd, tmp_path)
+
+
+def test_a_node_that_requires_etcd_serves_only_beside_it(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute_args="--require-etcd")
+    write(cluster.patient(), ROWS)
+    cluster.kill("etcd-0")
+    for index in (0, 1):
+        wait_until(lambda: read(cluster.redis(index)) is None)
+    cluster.start("etcd-0")
+    assert cluster.patient().get("z") == b"old"
 
 
 def test_an_owner_that_hears_only_half_the_memory_nodes_needs_etcd(new_cluster):

@@ -26,6 +26,12 @@ def back_up_etcd(cluster, folder):
     cluster.start("etcd-0")
 
 
+def declare_lost_again(cluster):
+    """They have registered in the old etcd, and after a full stop no range opens without them."""
+    for name in FIRST_SET:
+        cluster.run("node", "lost", name)
+
+
 def test_a_recovery_waits_for_the_word_on_a_silent_node_that_no_closed_range_needs(new_cluster):
     cluster = new_cluster
     start_with_a_spare(cluster)
@@ -84,6 +90,8 @@ def test_an_etcd_from_before_the_recovery_keeps_them_only_until_a_survivor_start
     wait_until(lambda: not any(map(cluster.running, FIRST_SET)))
     for name in FIRST_SET:
         expect_retired(cluster, name)
+    if first == FIRST_SET:
+        declare_lost_again(cluster)
     cluster.start("compute-0")
     trust_disks(cluster)
     assert cluster.patient().get("z") == b"new"
@@ -110,6 +118,29 @@ def with_survivors_that_lack_etcd(folder):
 
 def test_retired_nodes_are_not_served_from_a_restored_etcd_while_a_survivor_answers(tmp_path):
     in_own_process(with_survivors_that_lack_etcd, tmp_path)
+
+
+def test_retired_nodes_are_not_served_from_a_restored_etcd_that_lists_a_silent_survivor(
+        new_cluster, tmp_path):
+    cluster = new_cluster
+    lose_the_first_set(cluster)
+    back_up_etcd(cluster, tmp_path / "backup")
+    reopen(cluster)
+    cluster.patient().set("z", "new")
+    cluster.down()
+    replace_etcd(cluster, tmp_path / "backup")
+    for name in ("etcd-0", *FIRST_SET, "compute-0"):
+        cluster.start(name)
+    cluster.run("recover", "--trust-disks")
+    wait_until(lambda: cluster.metrics("compute-0")["weir_planner_looks_total"] >= 10)
+    assert read(cluster.redis()) is None, "the retired nodes answered"
+    for name in SECOND_SET:
+        cluster.start(name)
+    wait_until(lambda: not any(map(cluster.running, FIRST_SET)))
+    declare_lost_again(cluster)
+    restart_once_it_has_ended(cluster, "compute-0")
+    trust_disks(cluster)
+    assert cluster.patient().get("z") == b"new"
 
 
 def test_their_keys_can_be_dumped_beside_an_etcd_of_their_own(new_cluster):

@@ -130,6 +130,7 @@ def test_a_clones_recovery_retires_no_node_of_the_original(new_cluster, tmp_path
         cluster.start(name)
     stray = cluster.run("local", "start", "memory-0", check=False)
     assert stray.returncode == 1 and "has run in a clone" in stray.stderr
+    cluster.run("node", "lost", "memory-0")  # It might know that the others have gone back.
     assert cluster.patient().get("z") == b"old"
 
 

@@ -46,7 +46,7 @@ def go_back(folder, spare):
 
         for name in ("compute-0", "compute-1", *NAMES):
             cluster.kill(name)
-        if spare == "starts last":
+        if spare in ("starts last", "starts late"):
             cluster.kill(SPARE)
         elif spare == "lacks etcd":
             network.cut([cluster.node(SPARE)], cluster.nodes("etcd"))
@@ -56,10 +56,14 @@ def go_back(folder, spare):
             shutil.rmtree(cluster.dir / name)
             shutil.move(folder / name, cluster.dir / name)
             cluster.start(name)
-        cluster.start(SPARE)
+        if spare != "starts late":
+            cluster.start(SPARE)
         cluster.start("compute-0")
         wait_until(lambda: cluster.metrics("compute-0")["weir_planner_looks_total"] >= 10)
         assert read(cluster.redis()) is None, "the old disks answered"
+        if spare == "starts late":
+            wait_until(lambda: "only memory-2 and memory-3 may know" in str(cluster.status()))
+            cluster.start(SPARE)
 
         network.heal()
         cluster.start(NAMES[2])
@@ -67,6 +71,19 @@ def go_back(folder, spare):
         assert cluster.patient().get("z") == b"new"
 
 
-@pytest.mark.parametrize("spare", ["runs", "starts last", "lacks etcd"])
+@pytest.mark.parametrize("spare", ["runs", "starts last", "starts late", "lacks etcd"])
 def test_old_disks_stay_closed_if_any_memory_node_has_seen_the_later_etcd(tmp_path, spare):
     in_own_process(partial(go_back, spare=spare), tmp_path)
+
+
+def test_after_a_full_stop_ranges_wait_for_each_node_that_is_not_declared_lost(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    cluster.down()
+    for name in ("etcd-0", *NAMES[1:], "compute-0"):
+        cluster.start(name)
+    wait_until(lambda: "only memory-0 and memory-3 may know" in str(cluster.status()))
+    assert "declared lost too: memory-3" in cluster.run("node", "lost", NAMES[0]).stdout
+    assert read(cluster.redis()) is None
+    cluster.run("node", "lost", SPARE)
+    assert cluster.patient().get("z") == b"old"

@@ -27,8 +27,8 @@ The first design had the command wait no longer than before. An owner may keep e
 
 **What stays open, and why.**
 
-- The operator declares a compute node lost that still runs, a firewall refuses connections in its name, or a wiped etcd does not list it. If it reaches most memory nodes, it answers reads, and under `--ack memory` also takes writes.
-- etcd goes back to before the recovery, and the given-up nodes start before any survivor has reached it. They see just what they would after a power cut at the time of that backup, and that must reopen. If a survivor runs and answers, it [stops their compute nodes](../hearing-the-memory-nodes.md).
+- The operator declares a compute node lost that still runs, a firewall refuses connections in its name, or a wiped etcd does not list it. If it reaches most memory nodes, it answers reads, and under `--ack memory` also takes writes. [`--require-etcd`](../serving-without-etcd.md) ends that.
+- etcd goes back to before the recovery, and the given-up nodes start before any survivor has reached it. They see just what they would after a power cut at the time of that backup, and that must reopen. They now [wait for the survivors](a-late-node-knows-better.md) that this etcd lists. If a survivor runs and answers, it [stops their compute nodes](../hearing-the-memory-nodes.md).
   Since 0.5 an etcd that is merely empty no longer suffices, and a compute node that answers the command must confirm the recovery: see [the rule of histories](../histories.md).
 - For up to 4.5 s, if the owner was declared lost (read): a pause has also stopped the owner's clock, or the owner reached etcd for a moment between the command's last look and its order.
 

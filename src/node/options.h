@@ -34,6 +34,10 @@ struct ComputeOptions {
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
   bool fixed_replicas = false;                     // --fixed-replicas
   bool allow_flush = false;                        // --allow-flush
+  // --require-etcd. It keeps a node that was wrongly declared lost from serving old data. It is off
+  // because all service then ends with etcd. Turn it on where nobody can make sure that a silent
+  // node is stopped: see journal/serving-without-etcd.md.
+  bool require_etcd = false;
 };
 
 // Of `node`, it has only the name, the credentials, the metrics, the memory and the lanes.

@@ -138,6 +138,8 @@ void AddCompute(CLI::App& app) {
                   "Replace the replicas of a memory node that stays away for this long");
   command.add_flag("--fixed-replicas", options.fixed_replicas,
                    "Move replicas only for repairs, drains and zones, not to balance");
+  command.add_flag("--require-etcd", options.require_etcd,
+                   "Serve nothing without etcd, and so never from nodes that a recovery gave up");
   OnRun(command, [flags, &command] {
     if (node::ComputeOptions& given = flags->options; command.count("--lanes") == 0) {
       const node::LaneCounts usual =

@@ -53,6 +53,7 @@ class ComputeNode final : public Node {
     control::Member& self = application.member;
     self.role = control::Role::kCompute;
     self.resp = PublicAddress(node, options_.resp, redis_port_->port());
+    if (options_.require_etcd) directory_.isolation().RequireEtcd();
     lease_holder_.emplace(loops_.AddUrgent("lease"), directory_, self.name, options_.lease_timeout);
     for (io::EventLoop* loop : AddLoops(node.lanes, self)) {
       AddLane(*loop, {self.name, static_cast<uint32_t>(lanes_.size()), self.address});

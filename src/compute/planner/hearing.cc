@@ -1,5 +1,6 @@
 #include "compute/planner/hearing.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -10,6 +11,7 @@
 #include "common/io/security/handshake.h"
 #include "control/etcd/journal_mark.h"
 #include "control/etcd/registry.h"
+#include "control/view/closure.h"
 #include "control/view/node_client.h"
 #include "protocol/wire/mark_calls.h"
 
@@ -43,7 +45,7 @@ void Hearing::Await() { tried_all_.WaitFor(kStartPatience); }
 void Hearing::Run() {
   for (Duration pause = kFirstPause; !stop_.WaitFor(pause); pause = std::min(2 * pause, kPause)) {
     if (!HearNewNodes().ok()) continue;
-    isolation_.SetBarred(!refusing_.empty());
+    isolation_.SetBarred(!refusing_.empty() || !has_heard_enough_);
     tried_all_.Open();
   }
 }
@@ -77,25 +79,22 @@ absl::Status Hearing::HearNewNodes() {
     Ask(answering);
   }
   heard_.insert(answers.answered.begin(), answers.answered.end());
+  CheckEnoughAreHeard(*listed);
   return absl::OkStatus();
 }
 
-Hearing::Answers Hearing::Ask(const std::vector<Member>& nodes) const {
-  Answers answers;
-  if (nodes.empty()) return answers;
+template <class Request>
+void Hearing::CallAll(const std::vector<Member>& nodes, const Request& request,
+                      auto on_result) const {
+  if (nodes.empty()) return;
   const std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create(credentials_);
   size_t awaited = nodes.size();
   std::deque<rpc::Caller> callers;
   for (const Member& node : nodes) {
     rpc::Caller& caller = callers.emplace_back(*loop, NodeClient::EndpointOf(node));
-    caller.Call(wire::Testify{setbacks_}, [&](const auto& result) {
+    caller.Call(request, [&](const auto& result) {
       --awaited;
-      if (result.ok()) answers.testimonies[node.name] = result.reply;
-      if (result.ok() || result.code == rpc::Code::kUnsupported) {
-        answers.answered.insert(node.name);
-      } else if (caller.close_reason() == io::ShutOutByPeer()) {
-        answers.refusing.insert(node.name);
-      }
+      on_result(node.name, caller, result);
     });
   }
   for (Duration left = NodeClient::kSurveyTimeout; awaited > 0 && left > 0ns;) {
@@ -104,7 +103,39 @@ Hearing::Answers Hearing::Ask(const std::vector<Member>& nodes) const {
     left -= std::min(Now() - began, kWaitStep);
     if (stop_.WaitFor(0ns)) break;
   }
+}
+
+Hearing::Answers Hearing::Ask(const std::vector<Member>& nodes) const {
+  Answers answers;
+  CallAll(nodes, wire::Testify{setbacks_},
+          [&](const std::string& node, const rpc::Caller& caller, const auto& result) {
+            if (result.ok()) answers.testimonies[node] = result.reply;
+            if (result.ok() || result.code == rpc::Code::kUnsupported) {
+              answers.answered.insert(node);
+            } else if (caller.close_reason() == io::ShutOutByPeer()) {
+              answers.refusing.insert(node);
+            }
+          });
   return answers;
+}
+
+void Hearing::CheckEnoughAreHeard(const std::vector<Member>& listed) {
+  if (has_heard_enough_) return;
+  std::vector<Member> heard;
+  std::vector<std::string> silent;
+  for (const Member& node : listed) {
+    heard_.contains(node.name) ? heard.push_back(node) : silent.push_back(node.name);
+  }
+  has_heard_enough_ = silent.empty();
+  if (has_heard_enough_) return;
+  CallAll(heard, wire::Inventory{}, [this](const auto&, const auto&, const auto& result) {
+    has_heard_enough_ = has_heard_enough_ || (result.ok() && HasServed(result.reply));
+  });
+  if (has_heard_enough_ || std::exchange(has_warned_, true)) return;
+  spdlog::warn(
+      "after a stop of all memory nodes, this node serves nothing until these answer or are "
+      "declared lost: {}",
+      fmt::join(silent, ", "));
 }
 
 // etcd is read after the nodes have answered, so it must have all that they have seen.

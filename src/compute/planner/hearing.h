@@ -16,7 +16,8 @@ namespace weir::control {
 // asks each memory node once what that knows, on a thread of its own.
 //
 // It is isolated until it has tried them all, and from when one refuses it for a recovery that etcd
-// lacks. If one's Testimony shows a setback, it records that and tells the others.
+// lacks. If one's Testimony shows a setback, it records that and tells the others. After a stop of
+// all memory nodes it is isolated until each has answered or is declared lost.
 class Hearing {
  public:
   // Both references must outlive it.
@@ -36,6 +37,9 @@ class Hearing {
   void Run();
   absl::Status HearNewNodes();
   Answers Ask(const std::vector<Member>& nodes) const;
+  void CheckEnoughAreHeard(const std::vector<Member>& listed);
+  template <class Request>
+  void CallAll(const std::vector<Member>& nodes, const Request& request, auto on_result) const;
   absl::Status Weigh(const std::map<std::string, Testimony>& testimonies);
 
   const io::Credentials credentials_;
@@ -45,6 +49,8 @@ class Hearing {
   std::set<std::string> heard_;
   std::set<std::string> refusing_;  // One that falls silent has not taken its word back.
   uint64_t setbacks_ = 0;
+  bool has_heard_enough_ = false;
+  bool has_warned_ = false;
   Latch tried_all_;
   mutable Latch stop_;
   std::thread thread_;

@@ -31,9 +31,10 @@ absl::Status TrustDisks(const Access& access, Tell tell) {
     }
     Progress left{.unsure = !nodes.empty()};
     closed_count = seen.gaps.size();
+    const bool awaits_nodes = !AwaitedAfterFullStop(console.state(), console.survey()).empty();
     for (const RangeView& view : seen.ranges) {
       if (view.HasQuorum() || view.tentative) continue;
-      const bool is_closed = WhyClosed(view, console.state(), console.survey()) ||
+      const bool is_closed = awaits_nodes || WhyClosed(view, console.state(), console.survey()) ||
                              !SearchAwaits(view, console.state(), console.survey()).empty();
       ++(is_closed ? closed_count : left.ranges);
     }

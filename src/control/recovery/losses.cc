@@ -109,18 +109,21 @@ absl::StatusOr<std::optional<Bounds>> FindLastingGap(Console& console) {
 struct Dependents {
   Dependents(const Console& console, const std::string& node) {
     Placement placement(console.state(), console.survey());
+    const std::vector<std::string> silent = AwaitedAfterFullStop(console.state(), console.survey());
     for (const RangeView& view : console.cluster_view().ranges) {
       const std::optional<Closure> closure = WhyClosed(view, console.state(), console.survey());
       const bool last_owner = view.served == nullptr && view.route.owner.node == node;
       if (!MayHold(node, view, closure) && !last_owner) continue;
       if (closure) {
         ++(closure->awaits_trust ? unvouched : closed);
-      } else if (const auto silent = SearchAwaits(view, console.state(), console.survey());
-                 !silent.empty()) {
-        awaited = silent;
+      } else if (const auto sought = SearchAwaits(view, console.state(), console.survey());
+                 !sought.empty()) {
+        awaited = sought;
       } else if (const auto away = AwaitedWitnesses(view, console.state(), console.survey());
                  !away.empty()) {
         witnesses.insert(away.begin(), away.end());
+      } else if (!view.HasQuorum() && !silent.empty()) {
+        unheard = silent;
       } else if (view.IsHeldUp()) {
         ++held_up;
       } else if (!view.HasQuorum()) {
@@ -142,6 +145,7 @@ struct Dependents {
   size_t moving = 0;
   bool copying = false;
   std::vector<std::string> awaited;
+  std::vector<std::string> unheard;  // Since a stop of all memory nodes.
   std::set<std::string> witnesses;
 };
 
@@ -181,8 +185,12 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("Its ranges reopen once all but one of {} are back or declared lost.",
                      fmt::join(left.awaited, ", ")));
   }
+  if (!left.unheard.empty()) {
+    tell(fmt::format("Its ranges reopen once these are back or declared lost too: {}",
+                     fmt::join(left.unheard, ", ")));
+  }
   if (left.homeless + left.closed + left.unvouched + left.held_up == 0 && left.awaited.empty() &&
-      left.witnesses.empty() && !gap)
+      left.unheard.empty() && left.witnesses.empty() && !gap)
     tell(fmt::format("No range needs {} any more.", node));
 }
 

@@ -398,6 +398,13 @@ class Doctor {
                              Command("node lost " + witnesses.front())));
     } else if (CountUp(Role::kCompute) == 0) {
       NoteOutage(view, "not served, because no compute node answers", "start a compute node");
+    } else if (!awaited_.empty()) {
+      NoteOutage(view,
+                 fmt::format("not served, because all memory nodes have stopped, and only {} may "
+                             "know whether etcd and the other disks are old",
+                             fmt::join(awaited_, " and ")),
+                 "bring back each of those, or if it is gone for good: " +
+                     Command("node lost " + awaited_.front()));
     } else if (view.IsHeldUp()) {
       NoteOutage(view, "not served, because it needs a copy that is kept from before a split",
                  "see below");
@@ -562,6 +569,7 @@ class Doctor {
   const std::string& local_dir_;
   const std::vector<Problem> clock_problems_ = ClockProblems(survey_, local_dir_);
   const std::optional<Lockout> lockout_ = FindLockout(state_, survey_);
+  const std::vector<std::string> awaited_ = AwaitedAfterFullStop(state_, survey_);
   Placement placement_{state_, survey_};
   const ZoneCheck zone_check_{state_, placement_};
   ClusterStatus status_;

@@ -180,4 +180,18 @@ std::vector<std::string> SilentMemoryNodes(const ClusterState& state, const Surv
   return silent;
 }
 
+bool HasServed(const wire::Inventory::Reply& node) {
+  return std::ranges::any_of(node.replicas, [](const wire::ReplicaSummary& copy) {
+    return !copy.route.owner.node.empty();
+  });
+}
+
+std::vector<std::string> AwaitedAfterFullStop(const ClusterState& state, const Survey& survey) {
+  const auto has_served = [](const auto& entry) {
+    return entry.second.reply && HasServed(*entry.second.reply);
+  };
+  if (std::ranges::any_of(survey.inventories, has_served)) return {};
+  return SilentMemoryNodes(state, survey);
+}
+
 }  // namespace weir::control

@@ -53,4 +53,12 @@ std::vector<Bounds> SettledRecoveryOrders(const ClusterState& state,
 // Those that do not answer, and are not declared lost.
 std::vector<std::string> SilentMemoryNodes(const ClusterState& state, const Survey& survey);
 
+// Whether an owner has taken some copy since the node started. Such a node would have noticed if
+// etcd had gone back since the cluster was last served.
+bool HasServed(const wire::Inventory::Reply& node);
+
+// The silent memory nodes, if none that answers has served. Only those may know that etcd and the
+// other disks are old, so a compute node that starts waits for them: see Hearing.
+std::vector<std::string> AwaitedAfterFullStop(const ClusterState& state, const Survey& survey);
+
 }  // namespace weir::control

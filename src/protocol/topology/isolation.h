@@ -38,14 +38,19 @@ class Isolation {
     return listed_ && !listed_->contains(node);
   }
 
+  // From then on, no memory node's answer makes up for etcd's. See --require-etcd.
+  void RequireEtcd() { requires_etcd_ = true; }
+
   // One for each memory node that counts.
   void HearMemoryNodes(std::vector<Instant> times) {
+    if (requires_etcd_) return;
     std::ranges::sort(times, std::greater());
     nodes_until_ = times.empty() ? Instant::min() : times[times.size() / 2] + kPatience;
   }
 
   // It is also isolated while it has cause to distrust etcd: see control::Hearing.
   void SetBarred(bool barred) { barred_ = barred; }
+  bool barred() const { return barred_; }
 
   bool HoldsAt(Instant now) const {
     return barred_ || (now > nodes_until_.load() && now > etcd_until_.load());
@@ -54,6 +59,7 @@ class Isolation {
  private:
   std::atomic<Instant> etcd_until_ = Instant::max();
   std::atomic<Instant> nodes_until_ = Instant::min();
+  std::atomic<bool> requires_etcd_ = false;
   std::atomic<bool> barred_ = false;
   mutable std::mutex mutex_;
   std::optional<std::set<std::string>> listed_;

@@ -182,6 +182,12 @@ void Takeover::Expire() {
 void Takeover::Attempt() {
   phase_.Renew();
   retry_.Cancel();
+  // Old disks that caught up with each other would pass for the latest ones.
+  if (lane_.directory.isolation().barred()) {
+    epoch_ = take_.epoch + 1;
+    obstacle_ = "its node has yet to hear from the memory nodes";
+    return retry_.After(backoff_);
+  }
   epoch_ = ++take_.epoch;
   began_ = lane_.loop.now();
   prior_route_ = lane_.directory.Find(take_.range.bounds.start);
