@@ -37,11 +37,15 @@ A notice names the primary's term, which the backup publishes. That replaced a c
 
 The first version (69afdbca) had one file for both the request and the lasting notice, and took a request for live while someone held a lock on it. A tester (a model) broke it [in eight ways](bugs/the-first-switch-had-eight-holes.md) within half an hour. Now a request must repeat a challenge that the backup has just set, which takes two more turns of 100 ms before writes stop. The notice is a file of its own for each term, which only one secondary can create. The same tester then promoted two secondaries of two folders, so the demoted phase also names the folder that asked first.
 
-A notice that was never heeded passes on to the cluster's next term, since nothing tells whether it came before or after that change. So old copies of a notice and its answer, put back before a start of the backup, demote the primary once more. Without passing it on, a notice is void if a switch was called off while the backup was down, and two clusters take writes. We chose the refusal. Ending both needs a mark in the phase that outlasts a promotion, which we have not built.
+A notice that was never heeded passes on to the cluster's next term, since nothing tells whether it came before or after that change. So old copies of a notice and its answer, put back before a start of the backup, demote the primary once more. Without passing it on, a notice is void if a switch was called off while the backup was down, and two clusters take writes. We chose the refusal. Both have [since been ended](bugs/a-notice-demotes-a-primary-needlessly.md).
 
 On one crowded machine, with one writer and small clusters, the first version refused writes for 0.07 and 0.14 s in two switches, counted to the command's exit. The second did so for 0.19 and 0.20 s.
 
 We did not build a lease through the folder, which would stop a primary that is cut off. It would make the primary's writes depend on the folder and on the backup.
+
+Without that, `--without-primary` cannot be made safe. Take a run in which the primary's backup dies, and one in which it dies and the secondary is then promoted. The primary gets the same messages in both, so it takes writes in both or in neither.
+Take also a run in which the primary's region is gone. The secondary sees the same as in the second, and must be promoted. So a primary either stops whenever its backup or the folder is away, or can be one of two.
+`test_a_primary_whose_backup_is_down_stops_when_its_secondary_is_promoted` shows the choice that was made, and is expected to fail.
 
 ## What it costs
 
@@ -49,4 +53,4 @@ We did not build a lease through the folder, which would stop a primary that is 
 - One more secret to keep.
 - A backup with that secret asks each range for its phase every two seconds.
 - A promotion reads the whole catalog at least twice.
-- Points are not signed, so whoever can write the folder can still give a secondary any rows.
+- Points were not signed at first, so whoever could write the folder [could give a secondary any rows](bugs/a-secondary-loads-forged-rows.md).

@@ -1,6 +1,9 @@
 """The procedures of docs/secondary.md, and what `weir promote` refuses."""
 
+import contextlib
+import fcntl
 import itertools
+import os
 import shutil
 import signal
 import subprocess
@@ -13,7 +16,7 @@ from admin import everything
 from background import in_background
 from cluster import LONG_LEASE, WEIR
 from conftest import managed_cluster
-from continuous import Backup
+from continuous import Backup, time_after
 from open_bugs import open_bug, promise
 from test_backup import refusal
 from test_secondary import (Following, assert_read_only, catch_up, following_of, primary,
@@ -66,7 +69,7 @@ def test_a_switch_after_a_rehearsal_has_every_acknowledged_write(primary, cluste
             assert "lacks the later writes" in refused(secret, "--without-primary")
             secondary.run("demote", "--to-follow", folder)
 
-            with Following(secondary, folder) as following:
+            with Following(secondary, folder, secret) as following:
                 catch_up(secondary)
                 assert "has been demoted" in secondary.run("promote", folder, secret).stderr
                 assert following.process.wait(60) == 0
@@ -147,7 +150,19 @@ def test_a_notice_outlasts_a_switch_that_was_called_off_unseen(primary, cluster,
     assert_read_only(primary.patient())
 
 
-@open_bug("old copies of a notice and its answer demote a primary once more")
+@open_bug("a primary takes writes without its backup, which alone could tell it of a promotion")
+def test_a_primary_whose_backup_is_down_stops_when_its_secondary_is_promoted(primary, cluster,
+                                                                             tmp_path):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    with Backup(primary, folder, secret).running() as backup:
+        backup.next_point()
+    secondary.run("demote", "--to-follow", folder)
+    secondary.run("promote", folder, secret, "--without-primary")
+    assert secondary.patient().set("a", "here")
+    with contextlib.suppress(redis.ReadOnlyError):
+        promise(not primary.patient().set("a", "there"), "both clusters take writes")
+
+
 def test_a_notice_that_is_put_back_stops_no_primary(primary, cluster, tmp_path):
     secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
     with Backup(primary, folder, secret).running() as backup:
@@ -163,7 +178,79 @@ def test_a_notice_that_is_put_back_stops_no_primary(primary, cluster, tmp_path):
         path.write_bytes(contents)
     with Backup(primary, folder, secret, name="later").running() as later:
         wait_until(lambda: later.said("is now read-only|dropping the notice"))
-    promise(not primary.status()["read_only"], "it was demoted again")
+    assert primary.patient().set("still", "writable")
+
+
+def let_it_change(path, process):
+    """The process is frozen before and after."""
+    before = path.read_bytes()
+    process.send_signal(signal.SIGCONT)
+    wait_until(lambda: path.read_bytes() != before)
+    process.send_signal(signal.SIGSTOP)
+
+
+def test_a_switch_can_be_called_off_after_a_notice_that_the_backup_never_saw(primary, cluster,
+                                                                             tmp_path):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    request, backup = folder / "switch/request", Backup(primary, folder, secret)
+    with contextlib.ExitStack() as stack:
+        backup.start()
+        stack.callback(backup.kill)
+        backup.next_point()
+        answer, = wait_until(lambda: list(folder.glob("keys-*/answer")))
+        secondary.run("demote", "--to-follow", folder)
+        backup.send_signal(signal.SIGSTOP)
+        promotion = stack.enter_context(subprocess.Popen(
+            [WEIR, "promote", folder, secret, f"--dir={secondary.dir}", "--patience=1h"]))
+        stack.callback(promotion.kill)
+        wait_until(request.exists)
+        promotion.send_signal(signal.SIGSTOP)
+        let_it_change(answer, backup)
+        while not backup.said("is now read-only"):
+            let_it_change(request, promotion)
+            let_it_change(answer, backup)
+        backup.send_signal(signal.SIGCONT)
+        backup.next_point()
+        backup.send_signal(signal.SIGSTOP)
+        # The kernel kills the promotion as it reads its notice back.
+        watch = os.open(request.parent, os.O_RDONLY)
+        stack.callback(os.close, watch)
+        fcntl.fcntl(watch, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(watch, fcntl.F_SETOWN, promotion.pid)
+        fcntl.fcntl(watch, fcntl.F_NOTIFY, fcntl.DN_ACCESS)
+        promotion.send_signal(signal.SIGCONT)
+        assert promotion.wait(120) == -signal.SIGKILL and list(folder.glob("switch/notice-*"))
+    assert_read_only(secondary.patient())
+    primary.run("promote")
+    with Backup(primary, folder, secret, name="later").running() as later:
+        wait_until(lambda: later.said("is now read-only|dropping the notice"))
+    assert primary.patient().set("still", "writable")
+
+
+@pytest.mark.parametrize("their_secret", [None, "of a stranger"])
+def test_a_secondary_loads_only_signed_files(primary, cluster, tmp_path, their_secret):
+    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+    primary.patient().set("a", "true")
+    with Backup(primary, folder, secret).running() as backup:
+        backup.next_point()
+    # Someone without the secret adds later points, by a backup of their own.
+    primary.patient().set("a", "forged")
+    flags = [switch_secret(tmp_path, their_secret)] if their_secret else []
+    with Following(secondary, folder, secret) as following:
+        last = time_after("up to", backup.log.read_text())
+        wait_until(lambda: shown_point(secondary) >= last)
+        with Backup(primary, folder, *flags, name="stranger").running() as stranger:
+            stranger.next_point()
+        wait_until(lambda: "not signed" in following.log.read_text())
+        assert "not signed" in refusal(
+            secondary.run("promote", folder, secret, "--without-primary", check=False))
+        assert secondary.patient().get("a") == b"true"
+
+        # The true backup builds on none of those files either.
+        primary.patient().set("a", "later")
+        with backup.running():
+            catch_up(secondary)
+        assert secondary.patient().get("a") == b"later"
 
 
 def test_a_secondary_changes_its_folder_only_when_it_is_told_to(primary, cluster, tmp_path):

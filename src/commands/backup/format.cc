@@ -9,6 +9,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_version.h"
 #include "common/base/hash.h"
+#include "common/io/security/credentials.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::backup {
@@ -16,6 +17,7 @@ namespace {
 
 constexpr size_t kMagicSize = 8;
 constexpr size_t kHeaderSize = kMagicSize + sizeof(uint32_t) + sizeof(uint64_t);
+constexpr size_t kSignatureSize = 32;
 constexpr int kCompressionLevel = 1;
 
 struct Frame {
@@ -25,9 +27,18 @@ struct Frame {
 };
 constexpr uint32_t kEndSection = UINT32_MAX;
 
-Mark After(Mark mark, std::string_view fields, std::string_view body) {
-  return {mark.offset + fields.size() + body.size() + sizeof mark.checksum,
-          Hash(body, Hash(fields, mark.checksum))};
+Mark After(Mark mark, std::string_view fields, std::string_view body, std::string_view signature) {
+  mark.offset += fields.size() + body.size() + signature.size() + sizeof mark.checksum;
+  mark.checksum = Hash(body, Hash(fields, mark.checksum));
+  if (mark.is_signed) mark.checksum = Hash(signature, mark.checksum);
+  return mark;
+}
+
+// The mark ties a record to its place, and to the header of one writing of the file.
+std::string Signature(std::string_view key, Mark mark, std::string_view fields,
+                      std::string_view body) {
+  return io::Sign(
+      key, fmt::format("{}{}{}{}", BytesOf(mark.offset), BytesOf(mark.checksum), fields, body));
 }
 
 bool IsBeyondLimits(const wire::StoredRow& row) {
@@ -70,8 +81,8 @@ absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block) {
 }
 
 absl::Status DumpWriter::Start(uint64_t taken_at) {
-  return Write(fmt::format("{}{}{}", format_->magic, BytesOf(format_->version), BytesOf(taken_at)),
-               "");
+  const uint32_t version = mark_.is_signed ? kSignedVersion : kSignedVersion - 1;
+  return Write(fmt::format("{}{}{}", role_.format->magic, BytesOf(version), BytesOf(taken_at)), "");
 }
 
 absl::Status DumpWriter::Add(const Block& block) {
@@ -82,10 +93,12 @@ absl::Status DumpWriter::Add(const Block& block) {
 absl::Status DumpWriter::End() { return Write(BytesOf(Frame{kEndSection, 0, 0}), ""); }
 
 absl::Status DumpWriter::Write(std::string_view fields, std::string_view body) {
-  mark_ = After(mark_, fields, body);
+  const std::string signature =
+      mark_.is_signed ? Signature(role_.keys.front(), mark_, fields, body) : "";
+  mark_ = After(mark_, fields, body, signature);
   WEIR_TRY(output_(fields));
   WEIR_TRY(output_(body));
-  return output_(BytesOf(mark_.checksum));
+  return output_(signature + std::string(BytesOf(mark_.checksum)));
 }
 
 absl::StatusOr<uint64_t> DumpReader::Start() {
@@ -100,6 +113,7 @@ absl::StatusOr<uint64_t> DumpReader::Start() {
   WEIR_TRY(Fill(std::span(header).subspan(*size)));
   const auto version = Load<uint32_t>(&header[kMagicSize]);
   WEIR_TRY(CheckVersion("the " + noun, version, std::clamp(version, 1U, format_->version)));
+  mark_.is_signed = version == kSignedVersion;
   WEIR_TRY(ReadChecksum(BytesOf(header), ""));
   return Load<uint64_t>(&header[kMagicSize + sizeof version]);
 }
@@ -137,10 +151,16 @@ absl::Status DumpReader::Fill(std::span<char> bytes) {
 }
 
 absl::Status DumpReader::ReadChecksum(std::string_view fields, std::string_view body) {
-  std::array<char, sizeof mark_.checksum> checksum{};
-  WEIR_TRY(Fill(checksum));
-  const Mark next = After(mark_, fields, body);
-  if (Load<uint64_t>(checksum.data()) != next.checksum) return Damaged();
+  std::array<char, kSignatureSize + sizeof mark_.checksum> tail{};
+  const std::string_view signature(tail.data(), mark_.is_signed ? kSignatureSize : 0);
+  WEIR_TRY(Fill({tail.data(), signature.size() + sizeof mark_.checksum}));
+  const Mark next = After(mark_, fields, body, signature);
+  if (Load<uint64_t>(&tail[signature.size()]) != next.checksum) return Damaged();
+  const auto has_signed = [&](const std::string& key) {
+    return io::SameSignature(signature, Signature(key, mark_, fields, body));
+  };
+  if (!keys_.empty() && std::ranges::none_of(keys_, has_signed))
+    return absl::DataLossError("it was not signed with this --switch-secret-file");
   mark_ = next;
   return absl::OkStatus();
 }

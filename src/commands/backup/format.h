@@ -22,12 +22,16 @@ struct FileFormat {
   uint32_t version = 0;  // All from 1 on are read.
 };
 inline constexpr FileFormat kDumpFormat{"WEIRDUMP", "dump", 2};
-inline constexpr FileFormat kFolderFormat{"WEIRBACK", "backup file", 2};
+inline constexpr FileFormat kFolderFormat{"WEIRBACK", "backup file", 3};
+// Only signed files have this version, so that earlier releases read all others.
+inline constexpr uint32_t kSignedVersion = 3;
 
 // What a file is read or written as.
 struct FileRole {
   const FileFormat* format = &kDumpFormat;
   uint64_t seed = 0;  // Of its first checksum.
+  // If there are any, a writer signs each record with the first, and a reader insists on one.
+  std::vector<std::string> keys;
 };
 
 inline constexpr size_t kBlockSizeMax = 4 * kMiB;
@@ -54,6 +58,7 @@ absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block);
 struct Mark {
   uint64_t offset = 0;
   uint64_t checksum = 0;  // Of everything before it.
+  bool is_signed = false;
 
   bool operator==(const Mark&) const = default;
 };
@@ -64,7 +69,9 @@ class DumpWriter {
   using Output = absl::AnyInvocable<absl::Status(std::string_view)>;
 
   explicit DumpWriter(Output output, FileRole role = {})
-      : output_(std::move(output)), format_(role.format), mark_{0, role.seed} {}
+      : output_(std::move(output)),
+        role_(std::move(role)),
+        mark_{0, role_.seed, !role_.keys.empty()} {}
 
   // `taken_at` is in nanoseconds since 1970.
   absl::Status Start(uint64_t taken_at);
@@ -77,7 +84,7 @@ class DumpWriter {
   absl::Status Write(std::string_view fields, std::string_view body);
 
   Output output_;
-  const FileFormat* format_;
+  FileRole role_;
   Mark mark_;
 };
 
@@ -92,6 +99,7 @@ class DumpReader {
   explicit DumpReader(Input input, FileRole role = {}, Mark mark = {}, bool padded = false)
       : input_(std::move(input)),
         format_(role.format),
+        keys_(std::move(role.keys)),
         mark_(mark.offset == 0 ? Mark{0, role.seed} : mark),
         padded_(padded) {}
 
@@ -108,6 +116,7 @@ class DumpReader {
 
   Input input_;
   const FileFormat* format_;
+  std::vector<std::string> keys_;
   Mark mark_;
   bool padded_;
 };

@@ -56,6 +56,36 @@ absl::StatusOr<std::vector<Rows>> Read(std::string_view dump) {
 
 std::string Complaint(std::string_view dump) { return std::string(Read(dump).status().message()); }
 
+TEST(SignedFile, NeedsOneOfItsKeysAndHasNoRecordFromAnotherWriting) {
+  const auto write = [](std::vector<std::string> keys, uint64_t time, const char* value) {
+    std::string bytes;
+    const auto append = [&](std::string_view more) {
+      bytes += more;
+      return absl::OkStatus();
+    };
+    DumpWriter writer(append, {&kFolderFormat, 1, std::move(keys)});
+    EXPECT_TRUE(writer.Start(time).ok() && writer.Add(BlockOf({{"a", value}})).ok());
+    return bytes;
+  };
+  // As a load does, which comes back to a block after its check.
+  const auto read = [](const std::string& checked, const std::string& later,
+                       std::vector<std::string> keys) {
+    const FileRole role{&kFolderFormat, 1, std::move(keys)};
+    DumpReader reader(InputFrom(checked), role);
+    WEIR_TRY(reader.Start().status());
+    Block block;
+    const std::string rest = later.substr(reader.mark().offset);
+    return DumpReader(InputFrom(rest), role, reader.mark()).Next(block).status();
+  };
+  const std::string file = write({"old"}, 7, "1");
+  EXPECT_TRUE(read(file, file, {"new", "old"}).ok());
+  EXPECT_TRUE(read(file, file, {}).ok());
+  EXPECT_THAT(read(file, file, {"new"}).message(), HasSubstr("not signed"));
+  const std::string plain = write({}, 7, "1");
+  EXPECT_THAT(read(plain, plain, {"old"}).message(), HasSubstr("not signed"));
+  EXPECT_FALSE(read(file, write({"old"}, 8, "2"), {"old"}).ok());
+}
+
 std::vector<Rows> Small() {
   return {{{"", ""}, {"a", "1"}},
           {{"m", std::string(300, 'x')}, {std::string("m\0", 2), "\xff"}},

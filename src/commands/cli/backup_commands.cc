@@ -80,8 +80,8 @@ void AddIntervalFlags(CLI::App& command, Bounds& keys) {
   command.add_option("--end", keys.end, "Only the keys before this one")->type_name("KEY");
 }
 
-void AddSwitchSecretFlag(CLI::App& command, BackupFlags& flags, const char* help) {
-  command.add_option("--switch-secret-file", flags.switch_secret_file, help)
+CLI::Option* AddSwitchSecretFlag(CLI::App& command, BackupFlags& flags, const char* help) {
+  return command.add_option("--switch-secret-file", flags.switch_secret_file, help)
       ->type_name("FILE")
       ->group("Security");
 }
@@ -106,7 +106,8 @@ void AddContinuousBackup(CLI::App& app, const std::shared_ptr<BackupFlags>& flag
                   "Copy all keys anew at least this often");
   command.add_option("--metrics", options.metrics, "Where to serve /metrics; by default, nowhere")
       ->type_name("HOST:PORT");
-  AddSwitchSecretFlag(command, *flags, "Demote the cluster for a `weir promote` with this secret");
+  AddSwitchSecretFlag(command, *flags,
+                      "Sign the files with this secret, and heed a `weir promote` that has it");
   OnRun(command, [flags] { return Run(*flags, backup::BackUp); });
 }
 
@@ -184,10 +185,14 @@ void AddBackupCommands(CLI::App& app) {
   CLI::Option* verify =
       restore.add_flag("--verify", flags->verify, "Only check the files; this needs no cluster")
           ->excludes(resume);
-  restore
-      .add_flag("--follow", flags->follow,
-                "Go on loading the backup's points, and keep the cluster read-only until promoted")
-      ->excludes(until, resume, verify);
+  CLI::Option* follow =
+      restore
+          .add_flag(
+              "--follow", flags->follow,
+              "Go on loading the backup's points, and keep the cluster read-only until promoted")
+          ->excludes(until, resume, verify);
+  AddSwitchSecretFlag(restore, *flags, "Load only files that are signed with this secret")
+      ->needs(follow);
   OnRun(restore, [flags] { return Run(*flags, flags->follow ? backup::Follow : backup::Restore); });
   AddSwitchCommands(app, flags);
 }

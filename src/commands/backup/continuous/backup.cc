@@ -121,10 +121,15 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   // The work outlasts an interruption by one point.
   std::atomic<bool> ended = false;
   WorkerPool workers(ended);
-  const Folder folder(options.path, workers);
+  // --keep also counts the points that were signed with another secret, or with none.
+  const Folder unchecked(options.path, workers);
   const std::string share = names::Share(options.keys);
-  const absl::StatusOr<Found> found = Inspect(folder, share, target->cluster_id);
+  const absl::StatusOr<Found> found = Inspect(unchecked, share, target->cluster_id);
   WEIR_TRY(found.status());
+  const absl::StatusOr<FolderId> id = unchecked.ReadId();
+  WEIR_TRY(id.status());
+  Folder folder = unchecked;
+  folder.UseSecret(options.switch_secret, *id);
   const absl::StatusOr<io::FileDescriptor> lock = Claim(folder, share);
   WEIR_TRY(lock.status());
   spdlog::info("backing up {} to {}", DescribeKeys(options.keys), folder.File(share).path);
@@ -137,11 +142,10 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   const auto work = [&](size_t thread) {
     if (thread == 0) return points.KeepTaking();
     if (thread == 1)
-      return KeepDropping(folder, options.keys, options.keep, recorder.ages(), workers);
+      return KeepDropping(unchecked, options.keys, options.keep, recorder.ages(), workers);
     if (thread == 2) {
-      return options.switch_secret.empty()
-                 ? folder.Remove(names::Answer(share))
-                 : HeedPromotions(folder, share, options.switch_secret, access, points, workers);
+      return options.switch_secret.empty() ? folder.Remove(names::Answer(share))
+                                           : HeedPromotions(folder, share, access, points, workers);
     }
     WEIR_TRY(recorder.Run(is_stopping));
     WEIR_TRY(recorder.ages().Save());

@@ -10,6 +10,7 @@
 
 #include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
+#include "common/io/security/credentials.h"
 
 namespace weir::backup {
 namespace {
@@ -141,7 +142,15 @@ absl::Status BlockFile::Commit() {
 }
 
 Contents::File Folder::File(const std::string& name) const {
-  return {path_ / name, {&kFolderFormat, Hash(name)}};
+  FileRole role{&kFolderFormat, Hash(name)};
+  // That file gives the id, so it is older than any signature.
+  if (name != names::kCluster) {
+    for (const std::string& text : secret_.accepted()) {
+      role.keys.push_back(
+          io::Sign(text, fmt::format("weir file {} {} {}", id_.cluster, id_.folder, name)));
+    }
+  }
+  return {path_ / name, std::move(role)};
 }
 
 absl::StatusOr<std::vector<std::string>> Folder::List(const std::string& name) const {

@@ -6,6 +6,7 @@
 
 #include "commands/backup/contents.h"
 #include "common/base/check.h"
+#include "common/io/security/secret.h"
 
 namespace weir::backup {
 
@@ -139,7 +140,15 @@ class Folder {
   Folder(std::filesystem::path path, WorkerPool& worker_pool)
       : path_(std::move(path)), worker_pool_(&worker_pool) {}
 
+  // With a secret, it signs what it writes from now on, and takes any other file for damaged. A
+  // signature holds for one name in the folder with that id. Not thread-safe.
+  void UseSecret(io::Secret secret, FolderId id) {
+    secret_ = std::move(secret);
+    id_ = std::move(id);
+  }
+
   std::string path() const { return path_; }
+  const io::Secret& secret() const { return secret_; }
   Contents::File File(const std::string& name) const;
 
   // Sorted.
@@ -207,6 +216,8 @@ class Folder {
 
   std::filesystem::path path_;
   WorkerPool* worker_pool_;
+  io::Secret secret_;
+  FolderId id_;
 };
 
 }  // namespace weir::backup

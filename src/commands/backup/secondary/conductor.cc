@@ -24,6 +24,12 @@ absl::StatusOr<FolderId> IdOfOthersFolder(const Folder& folder, const Target& ta
   return id;
 }
 
+absl::StatusOr<FolderId> Conductor::OpenFolder() {
+  absl::StatusOr<FolderId> id = IdOfOthersFolder(folder_, target_);
+  if (id.ok()) folder_.UseSecret(options_.switch_secret, *id);
+  return id;
+}
+
 bool Conductor::is_changing_over() const {
   return !phases_.is_spoiled() &&
          (phase().kind == Kind::kHidden ||

@@ -22,6 +22,9 @@ class Conductor {
   Conductor(const Target& target, const Options& options, WorkerPool& worker_pool)
       : target_(target), options_(options), worker_pool_(worker_pool) {}
 
+  // As IdOfOthersFolder(). It must come before any other use of the folder.
+  absl::StatusOr<FolderId> OpenFolder();
+
   Phases& phases() { return phases_; }
   const log::Phase& phase() const { return phases_.phase(); }
   const Folder& folder() const { return folder_; }
@@ -47,7 +50,7 @@ class Conductor {
   const Target& target_;
   const Options& options_;
   WorkerPool& worker_pool_;
-  const Folder folder_{options_.path, worker_pool_};
+  Folder folder_{options_.path, worker_pool_};
   Phases phases_{target_, worker_pool_};
   PointsToLoad points_{folder_, options_.keys, worker_pool_};
   std::deque<Session> sessions_;  // One for each job.

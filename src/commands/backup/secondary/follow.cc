@@ -144,13 +144,13 @@ class Follower {
 
 Summary Follow(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
   const io::Credentials& credentials = access.credentials;
-  const std::jthread rereader =
-      io::KeepRereading({credentials.secret, credentials.password}, nullptr, credentials.tls);
+  const std::jthread rereader = io::KeepRereading(
+      {credentials.secret, credentials.password, options.switch_secret}, nullptr, credentials.tls);
   const absl::StatusOr<Target> target =
       Target::Find(access, kWarningPeriod, worker_pool, /*persists=*/true);
   WEIR_TRY(target.status());
   Conductor conductor(*target, options, worker_pool);
-  const absl::StatusOr<FolderId> id = IdOfOthersFolder(conductor.folder(), *target);
+  const absl::StatusOr<FolderId> id = conductor.OpenFolder();
   WEIR_TRY(id.status());
   const Phase& phase = conductor.phase();
   const absl::Status status = [&] {

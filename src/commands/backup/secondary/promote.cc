@@ -24,11 +24,9 @@ class Promotion {
   Summary Run() {
     io::FileDescriptor announcement;
     if (has_folder()) {
-      const absl::StatusOr<FolderId> id = IdOfOthersFolder(conductor_.folder(), target_);
-      WEIR_TRY(id.status());
+      WEIR_TRY(conductor_.OpenFolder().status());
       announcement = conductor_.folder().AnnouncePromotion();
-      messenger_.emplace(conductor_.folder(), *id, options_.switch_secret, target_.cluster_id,
-                         worker_pool_);
+      messenger_.emplace(conductor_.folder(), target_.cluster_id, worker_pool_);
       if (const absl::Status listens = messenger_->CheckListens(); !listens.ok())
         situation_.old_primary = {State::kUnknown, 0, std::string(listens.message())};
     }
@@ -52,15 +50,16 @@ class Promotion {
         case PromotionStep::kMakeWritable:
         case PromotionStep::kSucceed:
           if (has_folder() && !has_tried_notice_) {
-            WEIR_TRY(LeaveNotice());
+            // Until this cluster is writable, the switch may be called off.
+            WEIR_TRY(LeaveNotice(/*demotes=*/situation_.old_primary.state != State::kStopped));
             break;
           }
-          if (*step == PromotionStep::kSucceed) return Report();
+          if (*step == PromotionStep::kSucceed) return Finish();
           WEIR_TRY(MakeWritable());
           // A range may have been recovered during that step.
           if (!phase().read_only() && phase().point == situation_.phase.point &&
               !conductor_.phases().is_spoiled()) {
-            return Report();
+            return Finish();
           }
       }
     }
@@ -159,15 +158,24 @@ class Promotion {
   }
 
   // The situation is judged again after this.
-  absl::Status LeaveNotice() {
+  absl::Status LeaveNotice(bool demotes) {
     has_tried_notice_ = true;
-    const absl::StatusOr<bool> left = messenger_->LeaveNotice();
-    has_left_notice_ = left.value_or(false);
-    if (!absl::IsAlreadyExists(left.status()))
-      return situation_.flags.without_primary ? absl::OkStatus() : left.status();
+    const absl::Status left = messenger_->LeaveNotice(demotes);
+    has_left_notice_ = demotes && left.ok();
+    if (!absl::IsAlreadyExists(left))
+      return situation_.flags.without_primary ? absl::OkStatus() : left;
     situation_.old_primary = {State::kReplaced, situation_.old_primary.last_point,
-                              std::string(left.status().message())};
+                              std::string(left.message())};
     return absl::OkStatus();
+  }
+
+  // A primary that this run has stopped may have been promoted again since.
+  std::string Finish() {
+    if (has_folder() && !has_left_notice_) {
+      if (const absl::Status left = LeaveNotice(/*demotes=*/true); !left.ok())
+        spdlog::warn("cannot leave the notice: {}", std::string(left.message()));
+    }
+    return Report();
   }
 
   // It does nothing if the cluster has left the phase that was judged.

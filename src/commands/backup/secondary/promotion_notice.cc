@@ -21,8 +21,6 @@ constexpr Duration kWarningPeriod = 1min;
 // A backup heeds a request only if it repeats a challenge that the backup has just set. So none
 // counts that was left over or copied.
 struct Request {
-  static constexpr std::string_view kPurpose = "weir request";
-
   uint64_t nonce = 0;
   std::vector<uint64_t> challenges;  // Of all shares that have set one.
   WEIR_FIELDS(nonce, challenges)
@@ -34,15 +32,13 @@ struct Request {
 struct Role {
   uint64_t term = 0;  // The last in which the cluster was writable.
   log::BackupPoint promoted;
-  bool has_heeded = false;  // That term's notice.
-  WEIR_FIELDS(term, promoted, has_heeded)
+  uint64_t heeded = 0;  // The order of that term's notice.
+  WEIR_FIELDS(term, promoted, heeded)
 
   bool operator==(const Role&) const = default;
 };
 
 struct Answer {
-  static constexpr std::string_view kPurpose = "weir answer";
-
   Role role;
   uint64_t nonce = 0;  // Of the request that the rest is for.
   uint64_t challenge = 0;
@@ -55,17 +51,10 @@ struct Answer {
 };
 
 struct Notice {
-  static constexpr std::string_view kPurpose = "weir notice";
-
   uint64_t term = 0;
   std::string successor;  // A cluster's id.
-  WEIR_FIELDS(term, successor)
-};
-
-struct Signed {
-  std::string record;
-  std::string signature;
-  WEIR_FIELDS(record, signature)
+  uint64_t order = 0;     // Random, or 0 if the notice only names the successor.
+  WEIR_FIELDS(term, successor, order)
 };
 
 uint64_t MakeNonce() {
@@ -73,64 +62,37 @@ uint64_t MakeNonce() {
   return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
-// A signature holds for one kind of record in one folder.
-struct Mailbox {
-  template <class Record>
-  Signed Seal(const Record& record) const {
-    const std::string bytes = Encoded(record);
-    return {bytes, Sign(secret.text(), Record::kPurpose, bytes)};
-  }
+absl::Status Leave(const Folder& folder, const Notice& notice) {
+  WEIR_TRY(folder.MakeFolder(names::kSwitch));
+  return folder.WriteOnce(names::Notice(notice.term),
+                          fmt::format("{}/draft-{:016x}", names::kSwitch, MakeNonce()),
+                          Encoded(notice));
+}
 
-  template <class Record>
-  absl::StatusOr<Record> Read(const std::string& name) const {
-    const absl::StatusOr<Signed> found = folder.Read<Signed>(name);
-    WEIR_TRY(found.status());
-    for (const std::string& text : secret.accepted()) {
-      if (Record record;
-          io::SameSignature(found->signature, Sign(text, Record::kPurpose, found->record)) &&
-          Decode(found->record, record)) {
-        return record;
-      }
-    }
-    return absl::InvalidArgumentError(folder.File(name).path +
-                                      " was not signed with this --switch-secret-file");
-  }
+// In the demoted cluster's etcd, which does not go back with the folder.
+std::string HeededKey(const Notice& notice) {
+  return fmt::format("{}heeded/{:016x}", control::kKeyPrefix, notice.order);
+}
 
-  std::string Sign(std::string_view key, std::string_view purpose, std::string_view bytes) const {
-    return io::Sign(key, fmt::format("{} {} {} {}", purpose, id.cluster, id.folder, bytes));
+// Fails unless there is at least one.
+absl::StatusOr<std::vector<Answer>> ReadAnswers(const Folder& folder, bool only_running) {
+  if (folder.secret().empty())
+    return absl::InvalidArgumentError("it cannot be asked to stop without --switch-secret-file");
+  const auto entries = folder.List("");
+  WEIR_TRY(entries.status());
+  absl::Status why = absl::UnavailableError("its backup, which would demote it, does not run");
+  std::vector<Answer> answers;
+  for (const std::string& name : *entries) {
+    if (!names::IsShare(name) || (only_running && !folder.IsLocked(name))) continue;
+    const absl::StatusOr<Answer> answer = folder.Read<Answer>(names::Answer(name));
+    if (answer.ok()) answers.push_back(*answer);
+    why = absl::IsNotFound(answer.status())
+              ? absl::UnavailableError("its backup was not given --switch-secret-file")
+              : answer.status();
   }
-
-  absl::Status Leave(const Notice& notice) const {
-    WEIR_TRY(folder.MakeFolder(names::kSwitch));
-    return folder.WriteOnce(names::Notice(notice.term),
-                            fmt::format("{}/draft-{:016x}", names::kSwitch, MakeNonce()),
-                            Encoded(Seal(notice)));
-  }
-
-  // Fails unless there is at least one.
-  absl::StatusOr<std::vector<Answer>> ReadAnswers(bool only_running) const {
-    if (secret.empty())
-      return absl::InvalidArgumentError("it cannot be asked to stop without --switch-secret-file");
-    const auto entries = folder.List("");
-    WEIR_TRY(entries.status());
-    absl::Status why = absl::UnavailableError("its backup, which would demote it, does not run");
-    std::vector<Answer> answers;
-    for (const std::string& name : *entries) {
-      if (!names::IsShare(name) || (only_running && !folder.IsLocked(name))) continue;
-      const absl::StatusOr<Answer> answer = Read<Answer>(names::Answer(name));
-      if (answer.ok()) answers.push_back(*answer);
-      why = absl::IsNotFound(answer.status())
-                ? absl::UnavailableError("its backup was not given --switch-secret-file")
-                : answer.status();
-    }
-    if (answers.empty()) return why;
-    return answers;
-  }
-
-  const Folder& folder;
-  const FolderId& id;
-  const io::Secret& secret;
-};
+  if (answers.empty()) return why;
+  return answers;
+}
 
 uint64_t LatestTerm(const std::vector<Answer>& answers) {
   return std::ranges::max(answers, {}, [](const Answer& one) { return one.role.term; }).role.term;
@@ -138,16 +100,18 @@ uint64_t LatestTerm(const std::vector<Answer>& answers) {
 
 class Listener {
  public:
-  Listener(const Mailbox& mailbox, const std::string& share, const Target& target, Points& points,
-           WorkerPool& worker_pool)
-      : mailbox_(mailbox),
+  Listener(const Folder& folder, FolderId id, const std::string& share, const Target& target,
+           Points& points, WorkerPool& worker_pool)
+      : folder_(folder),
+        id_(std::move(id)),
+        etcd_(target.access.etcd_endpoints),
         name_(names::Answer(share)),
         phases_(target, worker_pool),
         points_(points) {}
 
   // Until the cluster answers, the role stays that of the last run.
   absl::Status Start() {
-    const absl::StatusOr<Answer> last = mailbox_.Read<Answer>(name_);
+    const absl::StatusOr<Answer> last = folder_.Read<Answer>(name_);
     if (IsFailedRead(last.status())) return last.status();
     return Publish({last.value_or(Answer{}).role});
   }
@@ -168,7 +132,7 @@ class Listener {
 
  private:
   absl::Status HeedRequest() {
-    const absl::StatusOr<Request> request = mailbox_.Read<Request>(names::kRequest);
+    const absl::StatusOr<Request> request = folder_.Read<Request>(names::kRequest);
     if (!request.ok())
       return absl::IsNotFound(request.status()) ? absl::OkStatus() : request.status();
     if (request->nonce == answer_.nonce && answer_.point != 0) return absl::OkStatus();
@@ -183,18 +147,29 @@ class Listener {
     const absl::StatusOr<Point> point = demoted.ok() ? points_.Take() : demoted;
     WEIR_TRY(Publish({asked.role, asked.nonce, asked.challenge, point.ok() ? point->time : 0,
                       std::string(point.status().message()),
-                      phases_.phase().target.folder != mailbox_.id.folder}));
+                      phases_.phase().target.folder != id_.folder}));
     return point.status();
   }
 
   absl::Status HeedNotice() {
-    if (answer_.role.has_heeded) return absl::OkStatus();
-    const absl::StatusOr<Notice> notice = mailbox_.Read<Notice>(names::Notice(answer_.role.term));
+    const absl::StatusOr<Notice> notice = folder_.Read<Notice>(names::Notice(answer_.role.term));
     if (!notice.ok()) return absl::IsNotFound(notice.status()) ? absl::OkStatus() : notice.status();
-    WEIR_TRY(Demote(notice->term));
+    if (IsPending(*notice)) {
+      WEIR_TRY(Demote(notice->term));
+      if (answer_.role.term != notice->term) return absl::OkStatus();
+      const control::Etcd::Entry heeded{HeededKey(*notice), notice->successor};
+      etcd_.Commit({}, {&heeded, 1}).IgnoreError();
+    }
     Answer answer = answer_;
-    answer.role.has_heeded = answer.role.term == notice->term;
+    answer.role.heeded = notice->order;
     return Publish(answer);
+  }
+
+  // Without etcd's word it is, since a demotion too many is the lesser harm.
+  bool IsPending(const Notice& notice) {
+    if (notice.order == 0 || notice.order == answer_.role.heeded) return false;
+    const absl::StatusOr<control::Etcd::Entry> heeded = etcd_.Get(HeededKey(notice));
+    return !heeded.ok() || !heeded->value;
   }
 
   // It does nothing in another term.
@@ -206,8 +181,8 @@ class Listener {
     // keeps in `target` the folder whose secondary was first.
     while (phases_.phase().read_only() && !phases_.phase().follows() &&
            phases_.phase().target.folder == 0) {
-      WEIR_TRY(phases_.Propose(
-          {.kind = log::Phase::Kind::kShown, .target = {mailbox_.id.cluster, mailbox_.id.folder}}));
+      WEIR_TRY(
+          phases_.Propose({.kind = log::Phase::Kind::kShown, .target = {id_.cluster, id_.folder}}));
     }
     if (std::exchange(demoted_in_, term) != term)
       spdlog::warn("a secondary takes over, so this cluster is now read-only");
@@ -223,30 +198,32 @@ class Listener {
     const Role& last = answer_.role;
     const Role role{phase->term - (phase->read_only() ? 1 : 0), phase->promoted};
     if (role.term == last.term) return Publish(answer_);
-    const absl::StatusOr<Notice> notice = mailbox_.Read<Notice>(names::Notice(last.term));
+    const absl::StatusOr<Notice> notice = folder_.Read<Notice>(names::Notice(last.term));
     if (IsFailedRead(notice.status())) return notice.status();
-    if (notice.ok() && !last.has_heeded && role.promoted == last.promoted) {
-      const absl::Status left = mailbox_.Leave({role.term, notice->successor});
+    if (notice.ok() && role.promoted == last.promoted && IsPending(*notice)) {
+      const absl::Status left = Leave(folder_, {role.term, notice->successor, notice->order});
       if (!absl::IsAlreadyExists(left)) WEIR_TRY(left);
     } else if (notice.ok()) {
       spdlog::warn(
           "dropping the notice of a promotion, as this cluster has changed its role since");
     }
-    WEIR_TRY(mailbox_.folder.Remove(names::Notice(last.term)));
+    WEIR_TRY(folder_.Remove(names::Notice(last.term)));
     return Publish({role});
   }
 
   absl::Status Publish(const Answer& answer) {
     // A new text of the secret needs a new signature.
-    std::string key = mailbox_.secret.text();
+    std::string key = folder_.secret().text();
     if (answer == answer_ && key == key_) return absl::OkStatus();
-    WEIR_TRY(mailbox_.folder.Write(name_, mailbox_.Seal(answer)));
+    WEIR_TRY(folder_.Write(name_, answer));
     answer_ = answer;
     key_ = std::move(key);
     return absl::OkStatus();
   }
 
-  const Mailbox& mailbox_;
+  const Folder& folder_;
+  const FolderId id_;
+  control::Etcd etcd_;
   const std::string name_;
   Phases phases_;
   Points& points_;
@@ -261,7 +238,7 @@ class Listener {
 }  // namespace
 
 absl::Status Messenger::CheckListens() const {
-  return Mailbox{folder_, id_, secret_}.ReadAnswers(/*only_running=*/true).status();
+  return ReadAnswers(folder_, /*only_running=*/true).status();
 }
 
 absl::StatusOr<uint64_t> Messenger::Ask(Duration patience, bool takes_no) {
@@ -276,11 +253,10 @@ absl::StatusOr<uint64_t> Messenger::Ask(Duration patience, bool takes_no) {
   WEIR_TRY(turn.status());
   const absl::Cleanup withdraw = [this] { folder_.Remove(names::kRequest).IgnoreError(); };
 
-  const Mailbox mailbox{folder_, id_, secret_};
   Request written;
   std::string why = "its backup has not answered";
   for (const uint64_t nonce = MakeNonce(); Now() < end;) {
-    const auto answers = mailbox.ReadAnswers(/*only_running=*/true);
+    const auto answers = ReadAnswers(folder_, /*only_running=*/true);
     WEIR_TRY(answers.status());
     Request request{nonce};
     for (const Answer& answer : *answers) {
@@ -296,7 +272,7 @@ absl::StatusOr<uint64_t> Messenger::Ask(Duration patience, bool takes_no) {
       if (takes_no) return absl::UnavailableError(why);
       spdlog::warn("waiting for the old primary, as {}", why);
     }
-    if (request != written) WEIR_TRY(folder_.Write(names::kRequest, mailbox.Seal(request)));
+    if (request != written) WEIR_TRY(folder_.Write(names::kRequest, request));
     written = std::move(request);
     WEIR_TRY(worker_pool_.Sleep(kTickPeriod));
   }
@@ -304,23 +280,21 @@ absl::StatusOr<uint64_t> Messenger::Ask(Duration patience, bool takes_no) {
 }
 
 bool Messenger::IsAnswerVoid() const {
-  const auto answers = Mailbox{folder_, id_, secret_}.ReadAnswers(/*only_running=*/false);
+  const auto answers = ReadAnswers(folder_, /*only_running=*/false);
   return answers.ok() && LatestTerm(*answers) > answered_term_;
 }
 
-absl::StatusOr<bool> Messenger::LeaveNotice() const {
-  const Mailbox mailbox{folder_, id_, secret_};
-  const auto answers = mailbox.ReadAnswers(/*only_running=*/false);
+absl::Status Messenger::LeaveNotice(bool demotes) const {
+  const auto answers = ReadAnswers(folder_, /*only_running=*/false);
   WEIR_TRY(answers.status());
-  const uint64_t term = LatestTerm(*answers);
-  const absl::Status left = mailbox.Leave({term, own_cluster_});
+  const Notice own{LatestTerm(*answers), own_cluster_, demotes ? MakeNonce() : 0};
+  const absl::Status left = Leave(folder_, own);
   if (!absl::IsAlreadyExists(left)) WEIR_TRY(left);
-  const absl::StatusOr<Notice> notice = mailbox.Read<Notice>(names::Notice(term));
+  const absl::StatusOr<Notice> notice = folder_.Read<Notice>(names::Notice(own.term));
   WEIR_TRY(notice.status());
   if (notice->successor == own_cluster_) {
-    return std::ranges::none_of(*answers, [term](const Answer& one) {
-      return one.role.term == term && one.role.has_heeded;
-    });
+    return demotes && notice->order != own.order ? folder_.Write(names::Notice(own.term), own)
+                                                 : absl::OkStatus();
   }
   return absl::AlreadyExistsError(fmt::format(
       "another secondary, the cluster {}, has taken the old primary's place, and may take writes",
@@ -328,21 +302,20 @@ absl::StatusOr<bool> Messenger::LeaveNotice() const {
 }
 
 bool Messenger::HasNotice() const {
-  const auto answers = Mailbox{folder_, id_, secret_}.ReadAnswers(/*only_running=*/false);
+  const auto answers = ReadAnswers(folder_, /*only_running=*/false);
   return !answers.ok() ||
-         !absl::IsNotFound(folder_.Read<Signed>(names::Notice(LatestTerm(*answers))).status());
+         !absl::IsNotFound(folder_.Read<Notice>(names::Notice(LatestTerm(*answers))).status());
 }
 
 absl::Status HeedPromotions(const Folder& folder, const std::string& share,
-                            const io::Secret& secret, const control::Access& access, Points& points,
+                            const control::Access& access, Points& points,
                             WorkerPool& worker_pool) {
   absl::StatusOr<Target> target = Target::Find(access, kPatience, worker_pool, /*persists=*/true);
   WEIR_TRY(target.status());
   target->persists = false;
   const absl::StatusOr<FolderId> id = folder.ReadId();
   WEIR_TRY(id.status());
-  const Mailbox mailbox{folder, *id, secret};
-  Listener listener(mailbox, share, *target, points, worker_pool);
+  Listener listener(folder, *id, share, *target, points, worker_pool);
   WEIR_TRY(listener.Start());
   for (Instant next_warning = Now();;) {
     const absl::Status status = listener.Poll();
