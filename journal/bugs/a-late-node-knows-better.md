@@ -21,6 +21,6 @@
 
 **Cost.** After a stop of all nodes, one memory node that stays away closes every range until it is declared lost, and not only its own. A compute node that starts beside a silent memory node asks the others for their inventories. Two older tests, which start a cluster from an old etcd while listed nodes are refused, now declare those lost.
 
-**What is left.** If the old etcd lists none of the nodes that know better, the rest see just what they would after a power cut at that time, and must reopen. `tests/test_open_recover.py` has that case.
+**What is left.** A node that is marked as draining is not waited for, since a drained one may be switched off. If the old etcd lists none of the nodes that know better, the rest see just what they would after a power cut at that time, and must reopen. `tests/test_open_recover.py` has that case.
 
 **Tests.** The case `starts late` and the test of a full stop in `tests/test_setbacks.py`, and `test_retired_nodes_are_not_served_from_a_restored_etcd_that_lists_a_silent_survivor`.

@@ -123,8 +123,13 @@ void Hearing::CheckEnoughAreHeard(const std::vector<Member>& listed) {
   if (has_heard_enough_) return;
   std::vector<Member> heard;
   std::vector<std::string> silent;
+  const std::set<std::string> leaving = mirror_.DrainingNodes();
   for (const Member& node : listed) {
-    heard_.contains(node.name) ? heard.push_back(node) : silent.push_back(node.name);
+    if (heard_.contains(node.name)) {
+      heard.push_back(node);
+    } else if (!leaving.contains(node.name)) {
+      silent.push_back(node.name);
+    }
   }
   has_heard_enough_ = silent.empty();
   if (has_heard_enough_) return;

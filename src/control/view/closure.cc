@@ -191,7 +191,9 @@ std::vector<std::string> AwaitedAfterFullStop(const ClusterState& state, const S
     return entry.second.reply && HasServed(*entry.second.reply);
   };
   if (std::ranges::any_of(survey.inventories, has_served)) return {};
-  return SilentMemoryNodes(state, survey);
+  std::vector<std::string> silent = SilentMemoryNodes(state, survey);
+  std::erase_if(silent, [&](const std::string& node) { return state.IsDraining(node); });
+  return silent;
 }
 
 }  // namespace weir::control
