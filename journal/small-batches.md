@@ -40,7 +40,7 @@ I had expected the pacers to hold most of the 7 ms. **With every deliberate wait
 | 4 that also serve Redis, 3 | 409 | 0.59 | 25 |
 
 Each write has its lookup and half a `DEL`. So the line through these is about 7 µs, and 35 to 40 µs for each message. The call that sends takes 16 of them, and the one that receives 5. The rest is wake-ups, small batches and cold caches, and perhaps that 32 busy processors share 16 cores.
-Nine port lanes, nine owners and three memory nodes have 108 connections, and a message on each carries about five commands. The C++ client has one stage fewer, and four times the window.
+Nine port lanes, nine owners and three memory nodes have 108 connections, and the compute nodes send one message for every five commands. The C++ client has one stage fewer, and four times the window.
 
 The lease threads are 6% of the CPU with a third of the lanes, and less with all. About 2% of the commands wait for clocks on one machine and 7% at full size, mostly on the load's hot keys.
 
@@ -57,3 +57,18 @@ A flow's call could be shed unless the flow had less than half of an equal share
 
 The pairs' CPU changed by −1%, +2% and +4%, which is within their noise. At full size a lane now makes about 70 frames a turn for 40 owners, so one for writes and one for lookups is all that is left.
 The rest of a proxy's profile is flat. Apart from [two prefetches](dropped-prefetches.md), no function of Weir's had 3%.
+
+## Other loads
+
+These are pairs of clusters that ran at the same time on ten busy cores: 9e33778d, and a build with both changes and the other work of the same days. So they show only that nothing got slower.
+
+| Load | Before → after, in three pairs |
+| --- | --- |
+| Deep pipelines: thousand writes/s | 87 → 95; 87 → 89; 86 → 89 |
+| C++ client at 100,000/s: CPU-s per million | 14.0 → 14.7; 15.3 → 14.9; 14.1 → 13.3 |
+| 2,000 connections without pipelining, at 8,000/s: the same | 144 → 147; 153 → 161; 161 → 152 |
+| 1,000 writes/s: median, ms (two pairs) | 1.28 → 1.23; 1.25 → 1.26 |
+| `redis-benchmark`, 50 connections: thousand `SET`s a second | 14.8 → 15.3; 16.1 → 16.4; 16.9 → 15.8 |
+| The same with 16 in a pipeline | 119 → 120; 124 → 122; 125 → 123 |
+
+In one run of `benchmarks/peers.py` on those cores, Valkey peaked at 257,000 writes/s and held 192,000. Weir peaked at 278,000 and held 69,000: at 104,000 and 139,000 its lookups' p99 was 22.5 ms. Compilers shared the cores, so that says little about an idle machine.
