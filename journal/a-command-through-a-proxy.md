@@ -44,3 +44,7 @@ The first run of the model was `weir-wire-model`. The second was its simpler for
 - **Commands that wait for each other added 1 ms.** I had guessed that they were a main cause.
 - **The proxies were full.** Their two lanes were 86% to 96% busy, at 3.8 µs a command. Input then waited, so the ports refused 333,000 commands a second, and the owners 167,000 writes that came overdue. Many of those were [needless](bugs/scans-of-other-groups-refuse-a-write.md).
 - With four lanes a proxy refused nothing itself, but the median stayed at 237 ms: more lanes send more packets to the slow owners. I stopped that run's nodes too early, which spoilt its last seconds.
+
+## The second cluster
+
+The questions: on the same machines, what do a port without limits, a planner that relieves slow nodes first, and the quicker transfers gain? What do moves gain at all? What does a pool of short pipelines carry?
