@@ -145,3 +145,8 @@ The lapses are right, and stay. A spell now gets one line in the log, and `weir_
 - A surge into a quiet prefix still makes writes late, both before it is cut up and while it is.
 
 `benchmarks/stalls.py` with five compute nodes, where no node counts as slow, shows no change. In three pairs side by side on four crowded cores, 3.5%, 2.3% and 0.9% of the writes were late, against 4.4%, 1.3% and 0.8% for 9e33778d. Both made about 20 moves.
+
+## Two tests that changed
+
+- `ASlowNodeKeepsItsRangesIfTheRestAreBusy` has lanes that are 90% busy, where it had 70%, since relief now goes on up to 85%. A new test asks for relief at 65%.
+- `OneThatStaysSlowStaysEmpty` allowed no move from 10 s on. The healthy nodes are now evened out later, once the cluster is calm, so it allows none from 130 s on, for as long as before. Until then it checks at every look that the slow node is empty.

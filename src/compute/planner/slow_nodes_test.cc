@@ -58,9 +58,12 @@ TEST_F(SlowNodesTest, ASlowNodeIsSoonEmptiedAndReturnsSlowly) {
 
 TEST_F(SlowNodesTest, OneThatStaysSlowStaysEmpty) {
   trial.distances["c1"] = 45ms;
-  Serve(2min);
+  Serve(10s);
+  // The others are evened out once the cluster has been calm for a while.
+  for (const Instant end = trial.now + 2min; trial.now < end; Serve(kLookPause))
+    ASSERT_THAT(EmptyNodes(), ElementsAre("c1"));
   trial.take_count = 0;
-  Serve(4min);
+  Serve(6min);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
   EXPECT_EQ(trial.take_count, 0);
 }
