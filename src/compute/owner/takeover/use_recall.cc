@@ -69,15 +69,24 @@ void UseRecall::OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result) {
 
 void UseRecall::GiveUp() {
   if (call_) caller_->Abandon(*std::exchange(call_, std::nullopt));
+  has_given_up_ = true;
   End();
-  past_.DropSource();
 }
 
+// A pause may have made the answers seem older than they are. So they count only once it would have
+// been found.
 void UseRecall::End() {
   patience_.Cancel();
-  if (answered_count_ == 0) return;
+  if (answered_count_ == 0) return Apply();
+  lane_.lease_holder.lease_periods().AfterConfirming(lane_.loop.ExactNow(), lane_.loop,
+                                                     lifetime_.Guard([this] { Apply(); }));
+}
+
+void UseRecall::Apply() {
+  is_running_ = false;
   rest_.Merge(inherited_);
-  past_.EndRecall(rest_, since_, lane_.loop.ExactNow());
+  if (answered_count_ > 0) past_.EndRecall(rest_, since_);
+  if (has_given_up_) past_.DropSource();
 }
 
 }  // namespace weir::owner

@@ -13,7 +13,7 @@ class UseRecall {
   UseRecall(Lane& lane, PastUses& past, PastUses::Source source, Instant since);
   ~UseRecall();
 
-  bool is_running() const { return call_.has_value(); }
+  bool is_running() const { return is_running_; }
 
  private:
   void Ask();
@@ -22,6 +22,7 @@ class UseRecall {
   void OnAnswer(const rpc::Result<wire::RecallUses::Reply>& result);
   void GiveUp();
   void End();
+  void Apply();
 
   Lane& lane_;
   PastUses& past_;
@@ -33,9 +34,12 @@ class UseRecall {
   Use inherited_;
   size_t answered_count_ = 0;
   size_t guess_count_ = 0;  // For this epoch.
+  bool is_running_ = true;
+  bool has_given_up_ = false;
   rpc::Caller* caller_ = nullptr;
   std::optional<rpc::Caller::CallId> call_;
   io::Timer patience_{lane_.loop, [this] { GiveUp(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::owner

@@ -136,9 +136,8 @@ void PastUses::ImportIntervals(const wire::RecallUses::Reply& reply, Instant now
   }
 }
 
-void PastUses::EndRecall(const Use& rest, Instant since, Instant now) {
+void PastUses::EndRecall(const Use& rest, Instant since) {
   known_since_ = since;
-  worked_out_at_ = now;
   // It may be later, by those lanes' other ranges.
   if (rest.last() < inherited_.last()) inherited_ = rest;
 }

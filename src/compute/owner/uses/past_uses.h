@@ -42,7 +42,7 @@ class PastUses {
   void Export(Use rest, Instant now, wire::RecallUses::Reply& reply) const;
   void ImportIntervals(const wire::RecallUses::Reply& reply, Instant now);
   // Once earlier owners have told of all uses from `since` on, but for those in `rest`.
-  void EndRecall(const Use& rest, Instant since, Instant now);
+  void EndRecall(const Use& rest, Instant since);
   void DropSource() { source_.reset(); }
 
  private:

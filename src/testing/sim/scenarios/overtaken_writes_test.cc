@@ -315,6 +315,19 @@ TEST_F(OvertakenWrites, ItAlsoAsksTheOwnersBeforeTheLast) {
   EXPECT_EQ(stage.KeepWritingLate({Put("unused")}), Code::kOk);
 }
 
+TEST_F(OvertakenWrites, APartThatVotesJustAfterThatIsNotRefused) {
+  Stage stage(3, 2);
+  stage.MoveAway();
+  stage.compute().directory()->RaiseLevel(kKnownLevel);
+  stage.BecomeDue();
+  stage.Get("read");
+  ASSERT_TRUE(stage.Take({stage.first.range, stage.first.epoch + 1}));
+  stage.Pass(2s);
+  stage.StallWitnesses(50ms);
+  EXPECT_EQ(stage.KeepWritingLate({Put("home"), Put("part")}), Code::kOk);
+  EXPECT_EQ(stage.KeepWritingLate({Put("home"), Put("read")}), Code::kBusy);
+}
+
 TEST_F(OvertakenWrites, AllKeysCountAsUsedIfTheLastOwnerCannotTell) {
   for (const bool restarts : {false, true}) {
     Stage stage(3, 2);
