@@ -279,9 +279,12 @@ std::optional<Instant> KeyUses::Range::NeedsRecall(const Place& place) const {
 }
 
 std::optional<Instant> KeyUses::Range::NeedsRecall(const wire::IntentCall& prepare) const {
-  if (prepare.sender == kNobody || prepare.overdue_us == 0) return std::nullopt;
-  const Instant due = lane_.loop_.now() - kPrepareDelayMax -
-                      static_cast<int64_t>(std::min(prepare.overdue_us, kOverdueUsMax)) * 1us;
+  if (prepare.sender == kNobody) return std::nullopt;
+  const auto span = [](uint64_t us) {
+    return static_cast<int64_t>(std::min(us, kOverdueUsMax)) * 1us;
+  };
+  const Instant due =
+      lane_.loop_.now() - kPrepareDelayMax + span(prepare.due_in_us) - span(prepare.overdue_us);
   // The next attempt's guess may be a little earlier, and must not need another recall.
   return past_.SourceMayTell(prepare.sender, due) ? std::optional(due - kPrepareDelayMax)
                                                   : std::nullopt;
