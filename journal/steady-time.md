@@ -55,7 +55,7 @@ The notes of 0.4 had rejected both halves of this rule. A saved time seemed usel
 ## What it costs
 
 - After a stop of all memory nodes of over ten minutes, keys are late and lives under a hundred times the lag get `BUSY`. That lasts as long again, or until the command. 0.4 needed no command if all three replicas returned.
-- Two replicas that start under ten minutes ahead, and reach no node that kept running, make keys that much early. 0.4 needed the third and the owner for that, but then had no bound.
+- Two replicas that start under ten minutes ahead, and reach no node that kept running, make keys that much early. 0.4 needed the third and the owner for that, but then had no bound. Since 0.6 it [takes a reboot](bugs/a-restart-believes-a-fast-clock.md).
 - After two clocks were ahead and are mended, short lives get `BUSY` for as long as the fault lasted, or until the command. In 0.4 that took three clocks.
 - Two clocks that leap back now refuse a life. 0.4 granted it if the range had just logged its time.
 - Two nodes that restart ahead now move the time on by a second in each second, like two that leap while they run. In 0.4 the third held it back.

@@ -1,6 +1,7 @@
 // Preloaded into nodes, whose wall clock then reads three hours later than the kernel's. A deadline
 // taken from it is as late as one taken just before the machine's clock was set back.
 // WEIR_TEST_CLOCK_SHIFT gives another number of seconds, which may be negative.
+// WEIR_TEST_LOST_UPTIME takes seconds off the machine's uptime, as a reboot does.
 
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -15,6 +16,8 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
     const char* shift = std::getenv("WEIR_TEST_CLOCK_SHIFT");
     time->tv_sec += shift != nullptr ? std::strtol(shift, nullptr, 10) : 3L * 3600;
   }
+  if (const char* lost = std::getenv("WEIR_TEST_LOST_UPTIME"); lost && clock == CLOCK_BOOTTIME)
+    time->tv_sec -= std::strtol(lost, nullptr, 10);
   return static_cast<int>(result);
 }
 

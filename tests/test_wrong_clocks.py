@@ -3,12 +3,14 @@ looks. The simulator has the other cases."""
 
 import os
 import signal
+import time
 from pathlib import Path
 from unittest import mock
 
 import pytest
 import redis
 
+from open_bugs import open_bug, promise
 from preload import preload
 from waiting import wait_until
 
@@ -94,6 +96,28 @@ def test_after_a_long_stop_keys_wait_for_the_command(cluster, tmp_path):
     wait_until(lambda: cluster.patient().get("hour") is None)
     assert cluster.patient().set("lock", "held", ex=600)
     assert cluster.patient().get("day") == b"v"
+
+
+def outlasts_a_start_minutes_ahead(cluster, folder, reboots):
+    cluster.patient().set("k", "v", ex=480)
+    await_saved_times(cluster)
+    for name in MEMORY:
+        cluster.kill(name, signal.SIGTERM)
+    lost_uptime = int(time.clock_gettime(time.CLOCK_BOOTTIME)) if reboots else 0
+    with ahead(folder), mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT="490",
+                                        WEIR_TEST_LOST_UPTIME=str(lost_uptime)):
+        for name in MEMORY:
+            cluster.start(name)
+    return cluster.patient().get("k") == b"v"
+
+
+def test_nodes_that_start_minutes_ahead_expire_no_key(cluster, tmp_path):
+    assert outlasts_a_start_minutes_ahead(cluster, tmp_path, reboots=False)
+
+
+@open_bug("after a reboot, a clock that is minutes ahead looks like a stop of that length")
+def test_nor_do_nodes_that_boot_minutes_ahead(cluster, tmp_path):
+    promise(outlasts_a_start_minutes_ahead(cluster, tmp_path, reboots=True), "the key has expired")
 
 
 def test_local_up_runs_the_command(cluster, tmp_path):

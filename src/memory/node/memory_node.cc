@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -35,6 +36,13 @@ constexpr uint64_t kJournalSizeAtStop = 512 * kMiB;
 // It gives that up if no flush ends within the first time, and in any case after the second.
 constexpr Duration kFlushPatience = 5s;
 constexpr Duration kFlushTimeMax = 60s;
+
+// Empty if the kernel does not tell.
+std::string MachineBoot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
 
 class MemoryNode final : public Node {
  public:
@@ -189,6 +197,7 @@ class MemoryNode final : public Node {
         .start = membership_->start(),
         .last_run = folders_.run(),
         .run = recorder_->run(),
+        .machine_boot = MachineBoot(),
         .journal_offset_min = past->latest_end,
         .outdated_ranges = {past->outdated.begin(), past->outdated.end()},
         .missed_run = past->missed_run || folders_.lost(),

@@ -23,12 +23,15 @@ class MemoryService final : public Service {
   absl::Status Start() {
     if (node_.options.ack_disk) node_.files_disk.SliceWrites();
     const Environment& environment = node_.environment;
-    const auto saved_time = LoadSteadyTime(environment.files, environment.last_run);
+    const auto saved_time =
+        LoadSteadyTime(environment.files, environment.last_run, environment.machine_boot);
     WEIR_TRY(saved_time.status());
     WEIR_TRY(Recover(node_));
     // This run may be too short to save a time of its own. A full device must not stop the start.
     if (const uint32_t level = environment.level(); *saved_time && level < kSavedTimeLevel)
-      SaveSteadyTime(environment.files, **saved_time, level, environment.run).IgnoreError();
+      SaveSteadyTime(environment.files, **saved_time, level, environment.run,
+                     environment.machine_boot)
+          .IgnoreError();
     clock_keeper_.emplace(node_, *node_.environment.call_loops.back(), *saved_time);
     for (io::Loop* loop : node_.environment.call_loops) call_servers_.emplace_back(node_, *loop);
     for (io::Loop* loop : node_.environment.verb_loops) {

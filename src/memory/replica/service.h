@@ -78,6 +78,7 @@ struct Environment {
   // The numbers of the disks' last run and of this one, which is higher.
   uint64_t last_run = 0;
   uint64_t run = 0;
+  std::string machine_boot;  // Names the boot from which the loops' Uptime() counts, if known.
   // If the node has run on other disks since these: where their journal ended, and what they held.
   uint64_t journal_offset_min = 0;
   std::vector<RangeId> outdated_ranges;

@@ -23,7 +23,7 @@ Gauge gap("weir_replica_clock_gap_seconds",
 
 }  // namespace
 
-ClockKeeper::ClockKeeper(Node& node, io::Loop& loop, std::optional<Duration> saved_time)
+ClockKeeper::ClockKeeper(Node& node, io::Loop& loop, const std::optional<SavedTime>& saved_time)
     : node_(node), loop_(loop), started_at_(loop.ExactNow()), gap_(gap) {
   node.steady_time.Resume(loop, saved_time);
   begin_timer_.After(0s);
@@ -101,8 +101,10 @@ void ClockKeeper::Save(Duration time) {
 
 absl::Status TryToSaveTime(Node& node) {
   const Environment& environment = node.environment;
-  node.steady_time.SaveBy([&](Duration time) {
-    SaveSteadyTime(environment.files, time, environment.level(), environment.run).IgnoreError();
+  node.steady_time.SaveBy([&](const SavedTime& time) {
+    SaveSteadyTime(environment.files, time, environment.level(), environment.run,
+                   environment.machine_boot)
+        .IgnoreError();
   });
   return absl::OkStatus();
 }

@@ -20,7 +20,7 @@ absl::Status TryToSaveTime(Node& node);
 // rest.
 class ClockKeeper {
  public:
-  ClockKeeper(Node& node, io::Loop& loop, std::optional<Duration> saved_time);
+  ClockKeeper(Node& node, io::Loop& loop, const std::optional<SavedTime>& saved_time);
 
  private:
   struct Peer {

@@ -25,11 +25,13 @@ Duration UpperMedian(std::vector<Duration> times) {
 
 }  // namespace
 
-void SteadyTime::Resume(const io::Loop& loop, std::optional<Duration> saved) {
+void SteadyTime::Resume(const io::Loop& loop, const std::optional<SavedTime>& saved) {
   const std::lock_guard lock(mutex_);
   started_at_ = uptime_ = loop.Uptime();
-  time_ = saved.value_or(Duration(loop.WallTime()));
-  saved_ = saved.value_or(Duration{});
+  time_ = saved ? saved->time : Duration(loop.WallTime());
+  saved_ = saved ? saved->time : Duration{};
+  if (saved && saved->uptime && *saved->uptime <= uptime_)
+    measured_stop_ = uptime_ - *saved->uptime;
   basis_ = saved ? TimeBasis::kResumed : TimeBasis::kGuessed;
   Advance(loop);
 }
@@ -50,7 +52,9 @@ void SteadyTime::Advance(const io::Loop& loop) {
   time_ = std::clamp(wall_, time_ + passed - step_max, time_ + passed + step_max);
   // Not only at the start, as a time server may set the clock right a little later.
   const Duration stop_length = wall_ - (uptime_ - started_at_) - saved_;
-  if (basis_ == TimeBasis::kResumed && stop_length <= kStopMax) time_ = std::max(time_, wall_);
+  const Duration error = std::max(stop_length - measured_stop_.value_or(stop_length), Duration{});
+  if (basis_ == TimeBasis::kResumed && stop_length <= kStopMax)
+    time_ = std::max(time_, wall_ - error);
 }
 
 wire::ReadClock::Reply SteadyTime::Read(const io::Loop& loop) {
@@ -112,10 +116,10 @@ bool SteadyTime::Accept(const io::Loop& loop, uint64_t operators_time) {
   return true;
 }
 
-void SteadyTime::SaveBy(absl::FunctionRef<void(Duration)> save) {
+void SteadyTime::SaveBy(absl::FunctionRef<void(const SavedTime&)> save) {
   const std::lock_guard turn(save_mutex_);
   std::unique_lock lock(mutex_);
-  const Duration time = time_;
+  const SavedTime time{time_, uptime_};
   lock.unlock();
   save(time);
 }

@@ -8,6 +8,7 @@
 
 #include "common/io/loop/loop.h"
 #include "common/rpc/server.h"
+#include "memory/replica/clock/saved_time.h"
 #include "protocol/wire/clock_calls.h"
 
 namespace weir::replica {
@@ -23,7 +24,7 @@ class SteadyTime {
  public:
   // It must be read at least this often.
   static constexpr Duration kPeriod = 1s;
-  // No clock runs through a stop of all nodes, so the wall clock is believed up to this length.
+  // No other clock runs through a reboot, so the wall clock is believed for a stop of this length.
   static constexpr Duration kStopMax = 10min;
 
   // A peer's answer. The two instants are by Loop::Uptime().
@@ -35,7 +36,7 @@ class SteadyTime {
   };
 
   // Comes before any other call.
-  void Resume(const io::Loop& loop, std::optional<Duration> saved);
+  void Resume(const io::Loop& loop, const std::optional<SavedTime>& saved);
   // wire::ReadClock.
   void ServeOn(const io::Loop& loop, rpc::Server& server);
   wire::ReadClock::Reply Read(const io::Loop& loop);
@@ -48,7 +49,7 @@ class SteadyTime {
   // See wire::AcceptClock. False if it is refused.
   bool Accept(const io::Loop& loop, uint64_t operators_time);
   // Gives `save` the time as of the last other call. Saves take turns, so none undoes a later one.
-  void SaveBy(absl::FunctionRef<void(Duration)> save);
+  void SaveBy(absl::FunctionRef<void(const SavedTime&)> save);
 
  private:
   void Advance(const io::Loop& loop);
@@ -59,8 +60,9 @@ class SteadyTime {
   // The two clocks, when the time was last advanced.
   Duration wall_{};
   Duration uptime_{};
-  Duration saved_{};       // At the start.
-  Duration started_at_{};  // An uptime.
+  Duration saved_{};                       // At the start.
+  Duration started_at_{};                  // An uptime.
+  std::optional<Duration> measured_stop_;  // Until then, if the machine has measured it.
   wire::TimeBasis basis_ = wire::TimeBasis::kGuessed;
   bool starting_ = true;
   Duration follows_from_ = Duration::min();  // An uptime.

@@ -27,7 +27,8 @@ class SteadyTimeTest : public testing::Test {
 
   void Start(Duration wall, std::optional<Duration> saved) {
     loop.clock_error = wall;
-    time.emplace().Resume(loop, saved ? std::optional(TrueTime() + *saved) : std::nullopt);
+    time.emplace().Resume(loop,
+                          saved ? std::optional(SavedTime{TrueTime() + *saved}) : std::nullopt);
   }
 
   Duration Error() { return Duration(time->Read(loop).steady_time.value) - TrueTime(); }
@@ -61,6 +62,15 @@ TEST_F(SteadyTimeTest, ItFollowsALeapByASecondInEachSecond) {
     EXPECT_EQ(Error(), sign * 10s);
     Run(30s);
     EXPECT_EQ(Error(), sign * 30s);
+  }
+}
+
+TEST_F(SteadyTimeTest, AStopWithoutARebootIsNoLongerThanTheMachineHasMeasured) {
+  for (const Duration wall : {0min, 5min}) {
+    loop.clock_error = wall;
+    time.emplace().Resume(loop, SavedTime{TrueTime() - 1min, loop.Uptime() - 1min});
+    EXPECT_EQ(Error(), 0s);
+    EXPECT_EQ(ErrorAfter({{0s, kResumed}, {0s, kResumed}}), 0s);
   }
 }
 
@@ -149,22 +159,32 @@ TEST_F(SteadyTimeTest, AnOperatorStepsItIfTheirClocksAgreeAndPeersDoNotUndoThatA
 
 TEST(SavedTime, ItHasTheseBytesAndADamagedOneCountsAsNone) {
   io::MemoryDisk disk;
-  EXPECT_EQ(LoadSteadyTime(disk, 9).value(), std::nullopt);
-  ASSERT_TRUE(SaveSteadyTime(disk, 0x0102030405060708ns, kSavedTimeLevel, 7).ok());
+  EXPECT_EQ(LoadSteadyTime(disk, 9, "").value(), std::nullopt);
+  ASSERT_TRUE(SaveSteadyTime(disk, {0x0102030405060708ns, 1s}, kSavedTimeLevel, 7, "boot").ok());
   EXPECT_EQ(io::LoadSmallFile(disk, "node-time").value(), "\x01\x08\x07\x06\x05\x04\x03\x02\x01");
-  EXPECT_EQ(LoadSteadyTime(disk, 9).value(), 0x0102030405060708ns);
+  EXPECT_EQ(LoadSteadyTime(disk, 9, "").value(), SavedTime{0x0102030405060708ns});
   disk.FlipBit("node-time", 100);
-  EXPECT_EQ(LoadSteadyTime(disk, 9).value(), std::nullopt);
+  EXPECT_EQ(LoadSteadyTime(disk, 9, "").value(), std::nullopt);
   ASSERT_TRUE(io::SaveSmallFile(disk, "node-time", "\x02 of a later release").ok());
-  EXPECT_FALSE(LoadSteadyTime(disk, 9).ok());
+  EXPECT_FALSE(LoadSteadyTime(disk, 9, "").ok());
+}
+
+TEST(SavedTime, ItsUptimeCountsOnlyInTheSameBoot) {
+  io::MemoryDisk disk;
+  ASSERT_TRUE(SaveSteadyTime(disk, {0x0102030405060708ns, 9ns}, kSavedUptimeLevel, 7, "one").ok());
+  EXPECT_EQ(io::LoadSmallFile(disk, "node-time").value(),
+            std::string("\1\x08\7\6\5\4\3\2\1\0\3one\x09", 15));
+  EXPECT_EQ(LoadSteadyTime(disk, 8, "one").value(), (SavedTime{0x0102030405060708ns, 9ns}));
+  for (const char* boot : {"two", ""})
+    EXPECT_EQ(LoadSteadyTime(disk, 8, boot).value(), SavedTime{0x0102030405060708ns});
 }
 
 TEST(SavedTime, ItCountsAsNoneIfAReleaseThatIgnoresItHasRunSince) {
   io::MemoryDisk disk;
-  ASSERT_TRUE(SaveSteadyTime(disk, 0x0102030405060708ns, kSavedTimeLevel - 1, 7).ok());
+  ASSERT_TRUE(SaveSteadyTime(disk, {0x0102030405060708ns}, kSavedTimeLevel - 1, 7, "").ok());
   EXPECT_EQ(io::LoadSmallFile(disk, "node-time").value(), "\1\x08\7\6\5\4\3\2\1\7");
-  EXPECT_EQ(LoadSteadyTime(disk, 7).value(), 0x0102030405060708ns);
-  EXPECT_EQ(LoadSteadyTime(disk, 8).value(), std::nullopt);
+  EXPECT_EQ(LoadSteadyTime(disk, 7, "").value(), SavedTime{0x0102030405060708ns});
+  EXPECT_EQ(LoadSteadyTime(disk, 8, "").value(), std::nullopt);
 }
 
 }  // namespace
