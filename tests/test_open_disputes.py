@@ -1,10 +1,11 @@
-"""A known issue of keys on which two copies differ."""
+"""Known issues of keys on which copies differ."""
 
 import signal
 import time
 
 import redis
 
+from admin import write
 from journal_folders import freeze
 from open_bugs import open_bug, promise
 from test_differing_copies import RIGHT, flip_bits
@@ -27,3 +28,16 @@ def test_a_key_that_only_one_of_two_copies_has_can_be_deleted(new_cluster):
     except redis.ResponseError as error:
         promise("could not be read" not in str(error), error)
         raise
+
+
+@open_bug("a lookup asks one copy, and rows in memory have no checksums", race=True)
+def test_a_copy_with_flipped_bits_answers_no_lookup_before_the_scrub(new_cluster):
+    cluster, rows = new_cluster, {b"cash%d" % number: RIGHT for number in range(200)}
+    cluster.up(compute=1)
+    write(cluster.patient(), rows)
+    freeze(cluster, "memory-0")
+    flip_bits(cluster.node("memory-0")["pid"])
+    cluster.kill("memory-0", signal.SIGCONT)
+    client = cluster.patient()
+    values = {client.get(key) for _ in range(10) for key in rows}
+    promise(values == {RIGHT}, values)

@@ -36,7 +36,8 @@ The first design was a log record, with the findings in the range's state. Every
 
 ## What remains
 
-- A wrong copy answers until a comparison has reached those keys, which may take a scrub period.
+- A wrong copy answers until a comparison has reached those keys, which may take a scrub period. `test_a_copy_with_flipped_bits_answers_no_lookup_before_the_scrub` is expected to fail on that.
+  No fix was built. Asking two copies would double the memory nodes' lookups, and a checksum for each row in memory would add work to every write and lookup. Neither covers a bit that flips in a proxy or an owner, which hold a value only once.
 
 ## Tests
 
