@@ -15,6 +15,6 @@
 | Give no time for such writes | True, but one reader could blank a proxy's times for good. |
 | **The sender says when** | Built. |
 
-**Cost.** Seven bytes of log for each write of such a client, and one more for the others in its record. Its first write to a lane waits for the handshake. Below level 4 nothing can be stored, so until the upgrade is finished the number still dates a write.
+**Cost.** Seven bytes of log for each write of such a client, and one more for the others in its record. Its first write to a lane waits for the handshake. Below level 4 nothing can be stored, so [such a write has no time](an-upgrade-misdates-writes.md).
 
 **Test.** `FeedTimes.AReaderWhoseClockIsAheadMisdatesNoWrite`.

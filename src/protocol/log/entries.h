@@ -5,8 +5,6 @@
 
 namespace weir::log {
 
-inline constexpr uint32_t kDatesLevel = 4;
-
 // One of those in a record of Kind::kEntries. A record of Kind::kWrites has only the first kind.
 // Its mutations follow it.
 struct Entry {

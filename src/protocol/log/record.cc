@@ -31,11 +31,13 @@ std::optional<Record> Record::Peek(std::string_view bytes) {
   return Record(header, bytes.substr(0, header.size));
 }
 
-Record Record::Close(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress) {
+Record Record::Close(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress,
+                     uint32_t level) {
   Header header{.position = previous.position,
                 .size = static_cast<uint32_t>(bytes.size()),
                 .version = kRecordVersion,
                 .kind = kind,
+                .has_dates = static_cast<uint8_t>(level >= kDatesLevel),
                 .commit_lag = LagOf(progress.commit, previous.position),
                 .floor_lag = LagOf(progress.floor, progress.commit)};
   Save(bytes.data(), header);

@@ -17,6 +17,7 @@ namespace weir::log {
 
 inline constexpr uint8_t kRecordVersion = 3;
 inline constexpr uint8_t kRecordVersionMin = 2;
+inline constexpr uint32_t kDatesLevel = 4;
 
 enum class Kind : uint8_t {
   kStart = 1,
@@ -64,7 +65,8 @@ class Record {
   // The record at the front of `bytes`, if it is all there. Nothing else is checked.
   static std::optional<Record> Peek(std::string_view bytes);
   // Fills in the header, for which `bytes` starts with kHeaderSize spare bytes.
-  static Record Close(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress);
+  static Record Close(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress,
+                      uint32_t level = kFirstLevel);
 
   // Whether it is intact and was written to follow exactly that log of that range. It may be of
   // any version, so that a newer one is not taken for damage.
@@ -72,6 +74,8 @@ class Record {
 
   uint8_t version() const { return header_.version; }
   Kind kind() const { return header_.kind; }
+  // Whether it has a date for each write whose number does not tell its time.
+  bool has_dates() const { return header_.has_dates != 0; }
   Position start() const { return header_.position; }
   Point end() const { return {header_.position + header_.size, header_.checksum}; }
   Progress progress() const;
@@ -85,7 +89,8 @@ class Record {
     uint32_t size;
     uint8_t version;
     Kind kind;
-    uint16_t reserved;
+    uint8_t has_dates;
+    uint8_t reserved;
     uint32_t commit_lag;  // Behind `position`.
     uint32_t floor_lag;   // Behind the commit point.
   };

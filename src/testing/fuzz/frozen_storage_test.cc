@@ -147,6 +147,10 @@ class Storable {
       Sample("range state with a phase", state.Serialize());
     }
     if (level_ < log::kDatesLevel) Drop("log::Clear since 15");
+    Buffer header;
+    header.Extend(log::Record::kHeaderSize);
+    if (log::Record::Close(header, 1, {}, log::Kind::kWrites, {}, level_).has_dates())
+      Sample("record with dates", std::string(header.view()));
     Needs(log::kTransactionsLevel, "log::Kind::kEntries");
     if (level_ >= log::kTransactionsLevel) AddTransactions();
   }

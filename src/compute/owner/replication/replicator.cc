@@ -142,7 +142,7 @@ log::Record Replicator::CloseRecord(Buffer& record, log::Kind kind) {
   appended_at_ = lane_.loop.now();
   if (commit_ == window_.end()) uncommitted_since_ = appended_at_;
   ScheduleSends();
-  return log::Record::Close(record, range().id, state_.history.end, kind, progress());
+  return log::Record::Close(record, range().id, state_.history.end, kind, progress(), state_.level);
 }
 
 void Replicator::AfterCommit(Waiter waiter) {

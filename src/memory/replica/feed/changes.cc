@@ -45,7 +45,7 @@ class ChangeFinder {
     }
     Step step = Step::kGoOn;
     if (log::HoldsEntries(record.kind())) step = VisitEntries(record);
-    if (record.kind() == log::Kind::kClear) step = VisitClear(record.body());
+    if (record.kind() == log::Kind::kClear) step = VisitClear(record);
     if (record.kind() == log::Kind::kTime) step = VisitTime(record.body());
     if (step != Step::kGoOn) return step;
     found_.next = {found_.next.stream, record.end().position};
@@ -60,9 +60,9 @@ class ChangeFinder {
   }
 
   // A write's number follows its client's clock, unless the write has a date.
-  int64_t TimeOf(const log::Write& write, UnixMs sent_at) const {
+  int64_t TimeOf(const log::Record& record, const log::Write& write, UnixMs sent_at) const {
     const UnixMs time = sent_at != 0 ? sent_at : write.number / (1ms / 1ns);
-    return read_.wants_times.value ? static_cast<int64_t>(time) : 0;
+    return read_.wants_times.value && record.has_dates() ? static_cast<int64_t>(time) : 0;
   }
 
   void Add(const Change& change, bool is_first = true) {
@@ -94,7 +94,7 @@ class ChangeFinder {
              .key = mutation.key,
              .value = mutation.value.value_or(""),
              .expires_at_ms = static_cast<int64_t>(mutation.deadline),
-             .written_at_ms = TimeOf(entry.write, entry.sent_at)},
+             .written_at_ms = TimeOf(record, entry.write, entry.sent_at)},
             std::exchange(is_first, false));
       }
     }
@@ -116,15 +116,15 @@ class ChangeFinder {
     return Step::kStop;
   }
 
-  Step VisitClear(std::string_view body) {
+  Step VisitClear(const log::Record& record) {
     log::Clear clear;
-    if (!Decode(body, clear)) return Step::kMalformed;
+    if (!Decode(record.body(), clear)) return Step::kMalformed;
     const Bounds keys = clear.keys.Intersect(read_.interval);
     if (keys.empty()) return Step::kGoOn;
     Add({.kind = Change::Kind::kEraseRange,
          .key = keys.start,
          .end = keys.end,
-         .written_at_ms = TimeOf(clear.write, clear.sent_at.value)});
+         .written_at_ms = TimeOf(record, clear.write, clear.sent_at.value)});
     return Step::kGoOn;
   }
 

@@ -6,7 +6,8 @@
 namespace weir::sim {
 namespace {
 
-class FeedTimes : public Scenario {
+// The parameter says whether the upgrade is finished. Until then, no date can be stored.
+class FeedTimes : public Scenario, public testing::WithParamInterface<bool> {
  protected:
   template <class Begin>
   void Await(Begin begin) {
@@ -31,8 +32,9 @@ class FeedTimes : public Scenario {
   bool done_ = false;
 };
 
-TEST_F(FeedTimes, AReaderWhoseClockIsAheadMisdatesNoWrite) {
-  scene_.compute().directory()->RaiseLevel(kKnownLevel);
+TEST_P(FeedTimes, AReaderWhoseClockIsAheadMisdatesNoWrite) {
+  const bool is_upgraded = GetParam();
+  scene_.compute().directory()->RaiseLevel(is_upgraded ? kKnownLevel : log::kDatesLevel - 1);
   scene_.Pass(2s);
   ASSERT_TRUE(scene_.Call(wire::Split{"m"}));
   uint64_t horizon = 0;
@@ -61,10 +63,13 @@ TEST_F(FeedTimes, AReaderWhoseClockIsAheadMisdatesNoWrite) {
                              {Operation::Kind::kPut, "z", "across"},
                              {Operation::Kind::kPut, "b", "across"}};
   Await([&](Store& store) {
-    store.Transact(steps, [&](Status status, auto /*outcomes*/) { End(status); });
+    store.Transact(std::span(steps).first(is_upgraded ? 3 : 1),
+                   [&](Status status, auto /*outcomes*/) { End(status); });
   });
   Await([&](Store& store) { store.EraseRange("c", "d", [&](Status status) { End(status); }); });
   const int64_t ended = WallMs();
+  scene_.compute().directory()->RaiseLevel(kKnownLevel);
+  scene_.Pass(2s);
 
   std::vector<int64_t> times;
   for (bool caught_up = false; !caught_up;) {
@@ -77,9 +82,12 @@ TEST_F(FeedTimes, AReaderWhoseClockIsAheadMisdatesNoWrite) {
       });
     });
   }
-  EXPECT_EQ(times.size(), 6);
-  for (const int64_t time : times) EXPECT_TRUE(began <= time && time <= ended) << time - began;
+  EXPECT_EQ(times.size(), is_upgraded ? 6 : 4);
+  for (const int64_t time : times)
+    EXPECT_TRUE(is_upgraded ? began <= time && time <= ended : time == 0) << time - began;
 }
+
+INSTANTIATE_TEST_SUITE_P(Upgrade, FeedTimes, testing::Bool());
 
 }  // namespace
 }  // namespace weir::sim
