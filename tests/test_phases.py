@@ -11,7 +11,6 @@ import redis
 
 from admin import differences, everything, post_to_etcd, write
 from continuous import Backup, time_after
-from open_bugs import open_bug, promise
 from test_backup import refusal, total
 from test_last_copies import split_over_six_nodes
 from test_secondary import Following, assert_read_only, following_of, primary, shown_point
@@ -181,9 +180,25 @@ def test_it_stays_read_only_if_all_copies_are_lost_before_a_planner_has_looked(
     assert_read_only(cluster.patient())
 
 
-@open_bug("a port does not know its cluster's role")
-def test_a_read_only_cluster_does_not_call_itself_master(cluster):
+def test_each_port_names_its_clusters_role(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=2, proxies=1)
+
+    def roles():
+        found = set()
+        for name in "compute-0", "compute-1", "proxy-0":
+            with redis.Redis.from_url(f"redis://{cluster.node(name)['resp']}") as client:
+                greeting = client.execute_command("HELLO", 2)
+                found.add((client.info("replication")["role"],
+                           greeting[greeting.index(b"role") + 1]))
+        return found
+
+    assert roles() == {("master", b"master")}
     cluster.run("demote")
-    client = cluster.patient()
-    assert_read_only(client)
-    promise(client.info("replication")["role"] != "master", "INFO says master")
+    wait_until(lambda: roles() == {("slave", b"replica")})
+    for name in "compute-0", "proxy-0":
+        cluster.kill(name)
+        cluster.start(name)
+    assert roles() == {("slave", b"replica")}
+    cluster.run("promote")
+    wait_until(lambda: roles() == {("master", b"master")})

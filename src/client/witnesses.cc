@@ -94,6 +94,7 @@ void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer
                       : absl::UnavailableError(cause);
       return;
     }
+    if (reply.role.value.term > role_.term) role_ = reply.role.value;
     const lease::Reading reading{reply.answered, asked, loop_.ExactNow(),
                                  lease::Distance(reply.asked, reply.answered)};
     // As if the question had taken no time on its way, which errs early.

@@ -6,6 +6,7 @@
 #include "common/base/gauge.h"
 #include "common/rpc/caller.h"
 #include "protocol/lease/lease_periods.h"
+#include "protocol/topology/cluster_role.h"
 #include "protocol/topology/route.h"
 
 namespace weir::client {
@@ -34,6 +35,7 @@ class Witnesses {
 
   // Why the last question that failed did so, for people.
   const absl::Status& obstacle() const { return obstacle_; }
+  const ClusterRole& role() const { return role_; }
 
  private:
   struct Witness {
@@ -66,6 +68,7 @@ class Witnesses {
   Instant next_spare_reading_;
   std::optional<Instant> misses_since_;  // No answer has covered all ranges since then.
   size_t turn_ = 0;
+  ClusterRole role_;
   Gauge::Part known_count_;
   absl::Status obstacle_ = absl::UnavailableError("no node answered");
 };

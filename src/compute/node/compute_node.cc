@@ -206,7 +206,9 @@ class ComputeNode final : public Node {
     const NodeOptions& node = options_.node;
     // The router learns of other nodes from this node's lanes, which answer from the directory.
     redis_port_->AddLane(loop, {own_address}, lease_holder_->lease_periods(),
-                         {.node_name = node.name, .allow_flush = options_.allow_flush});
+                         {.node_name = node.name,
+                          .allow_flush = options_.allow_flush,
+                          .is_read_only = [this] { return directory_.role().is_read_only; }});
   }
 
   Destination Direct(const io::Listener::Guest& guest) {

@@ -49,7 +49,8 @@ class Vouchers {
             .answered = clock.Read(),
             .unreached = contact->unreached,
             .stranded = contact->stranded,
-            .informed = {informed}};
+            .informed = {informed},
+            .role = {lane_.directory.role()}};
   }
 
   Lane& lane_;

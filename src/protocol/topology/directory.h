@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/base/level.h"
+#include "protocol/topology/cluster_role.h"
 #include "protocol/topology/isolation.h"
 #include "protocol/topology/past_commits.h"
 #include "protocol/topology/recovery_orders.h"
@@ -60,6 +61,11 @@ class Directory {
     if (term <= role_term_) return;
     role_term_ = term;
     read_only_term_ = read_only ? term : 0;
+  }
+
+  ClusterRole role() const {
+    const std::lock_guard lock(mutex_);
+    return {role_term_, read_only_term_ != 0};
   }
 
   // A range that is in an earlier term has missed a demotion. Every write asks for it.

@@ -8,6 +8,7 @@
 #include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/log/secondary.h"
+#include "protocol/topology/cluster_role.h"
 #include "protocol/topology/route.h"
 
 namespace weir::wire {
@@ -187,7 +188,8 @@ struct Vouch {
     Since<14, bool, IfUnknown::kOmit> is_narrow{};  // Only release 0.5 sets or reads it.
     // This only goes with `unreached`.
     Since<14, std::optional<Fixed64>, IfUnknown::kOmit> informed;  // By the lane's clock.
-    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, is_narrow, informed)
+    Since<15, ClusterRole, IfUnknown::kOmit> role{};
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded, is_narrow, informed, role)
   };
 
   bool at_once = false;  // A recent contact will do.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <future>
 
 #include "client/polled_client.h"
@@ -56,7 +57,9 @@ class Proxy final : public Node {
     std::vector<io::Loop*> lanes;
     for (io::EventLoop* loop : loops_.AddLanes(0, node.lanes, options_.turn_spacing)) {
       port_.AddLane(*loop, options_.nodes, lease_periods_,
-                    {.node_name = node.name, .allow_flush = options_.allow_flush});
+                    {.node_name = node.name,
+                     .allow_flush = options_.allow_flush,
+                     .is_read_only = [this] { return is_read_only_.load(); }});
       lanes.push_back(loop);
     }
     for (io::Loop* loop : lanes) lease_periods_.Watch(*loop);
@@ -93,6 +96,7 @@ class Proxy final : public Node {
 
   void AskForRenewal(lease::LeasePeriods::Urgency urgency) {
     witnesses_.Ask(urgency, [this](const auto& witness, const auto& reading, const auto& contact) {
+      is_read_only_ = witnesses_.role().is_read_only;
       lease_periods_.OnReading(witness, reading);
       lease_periods_.OnContact(contact);
     });
@@ -106,6 +110,7 @@ class Proxy final : public Node {
   const ProxyOptions options_;
   const uint64_t memory_;
   std::vector<RunningNode> roster_;  // Belongs to the door.
+  std::atomic<bool> is_read_only_ = false;
   Loops loops_;
   io::EventLoop& door_ = loops_.Add("accept");
   io::EventLoop& lease_loop_ = loops_.AddUrgent("lease");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -64,6 +65,8 @@ struct Options {
   std::shared_ptr<const io::Users> users;  // Besides the default one. May be null.
   // The store acts for a user whose rights only the owners know.
   bool store_has_user = false;
+  // Whether the cluster is a secondary or demoted, as far as the process has heard.
+  std::function<bool()> is_read_only = [] { return false; };
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.

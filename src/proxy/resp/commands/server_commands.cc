@@ -135,7 +135,8 @@ void Info(const Call& call) {
                             "total_commands_processed:{}\r\n",
                             AcceptedTotal(), CommandTotal())},
       {"persistence", "# Persistence\r\nloading:0\r\n"},
-      {"replication", "# Replication\r\nrole:master\r\n"},
+      {"replication", fmt::format("# Replication\r\nrole:{}\r\n",
+                                  call.session.options.is_read_only() ? "slave" : "master")},
       {"cluster", "# Cluster\r\ncluster_enabled:0\r\n"},
   };
   const Words asked = call.words.subspan(1);

@@ -57,7 +57,7 @@ void WriteGreeting(Writer reply, const Session& session) {
   reply.Bulk("id");
   reply.Integer(session.record.id);
   text("mode", "standalone");
-  text("role", "master");
+  text("role", session.options.is_read_only() ? "replica" : "master");
   reply.Bulk("modules");
   reply.Array(0);
 }
