@@ -32,12 +32,14 @@ def test_a_key_that_only_one_of_two_copies_has_can_be_deleted(new_cluster):
 
 @open_bug("a lookup asks one copy, and rows in memory have no checksums", race=True)
 def test_a_copy_with_flipped_bits_answers_no_lookup_before_the_scrub(new_cluster):
-    cluster, rows = new_cluster, {b"cash%d" % number: RIGHT for number in range(200)}
+    cluster = new_cluster
     cluster.up(compute=1)
-    write(cluster.patient(), rows)
-    freeze(cluster, "memory-0")
-    flip_bits(cluster.node("memory-0")["pid"])
-    cluster.kill("memory-0", signal.SIGCONT)
-    client = cluster.patient()
-    values = {client.get(key) for _ in range(10) for key in rows}
-    promise(values == {RIGHT}, values)
+    for name in "memory-0", "memory-1", "memory-2":  # An owner may prefer any of them.
+        rows = {f"{name}/{number}".encode(): RIGHT for number in range(200)}
+        write(cluster.patient(), rows)
+        freeze(cluster, name)
+        flip_bits(cluster.node(name)["pid"])
+        cluster.kill(name, signal.SIGCONT)
+        client = cluster.patient()
+        values = {client.get(key) for _ in range(10) for key in rows}
+        promise(values == {RIGHT}, values)
