@@ -8,7 +8,7 @@
 
 I suspected the age in a Prepare, which is not renewed when that is sent again, and the delay of the vote. A build that logged each refusal's reason showed neither, in six runs.
 
-**Fix.** A recall ends only once the witnesses have answered, so nothing that follows it needs to wait. Nine runs of ten then refused nothing. The tenth refused 81 commands that fell due while their parts voted at a new owner. So a part now also asks for a recall if its write is about to fall due.
+**Fix.** A recall ends only once the witnesses have answered, so nothing that follows it needs to wait. Nine runs of ten then refused nothing. The tenth refused 81 commands that fell due while their parts voted at a new owner. So a part now also asks for a recall if its write is about to fall due. The next ten runs refused nothing.
 
 **What remains.** A Prepare that is sent again states its first age. If it was young then, and falls due during a slow move, it is refused.
 
