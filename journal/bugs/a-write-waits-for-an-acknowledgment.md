@@ -15,8 +15,11 @@
 | Date the next input like the last, until the kernel must have acknowledged | Not built. A client that awaits each reply looks just like one that was held back. After a reply that took 45 ms, its next write would have only 45 ms left. |
 | **The same, but the port acknowledges by itself after 10 ms without output** | Built |
 
-**Fix.** An empty socket shows nothing until 10 ms and two round trips after a packet has acknowledged the last read. Input before then is dated like that read, since a packet takes along all that was held back. So the dates do not pile up for a client that is never idle.
+**Fix.** An empty socket shows nothing until 10 ms and two round trips after a packet has acknowledged the last read. Input before then is dated by the arrival of that read's last packet, which took along all that was held back. So the dates do not pile up for a client that is never idle.
 Output counts as that packet only if the client's window has room for it.
+
+At first such input got the last read's own date. On 20 + 40 machines, a proxy's median time from a write's birth to its beginning was then 7 ms where it had been 2, in one run each, beside other changes. Every stall had also made two reads old.
+The kernel stamps packets by the wall clock. So a step back of that clock, between a packet and its read, brings the bug back for that moment.
 
 ## What it costs
 
@@ -30,4 +33,4 @@ These are three runs of `redis-benchmark` through a proxy, with the whole cluste
 | The proxy's CPU in µs, 50 connections | 25, 22, 19 | 29, 23, 26 | 26, 18, 25 |
 | The same, 8 pipelines of 500 | 1.75, 1.41, 1.72 | 1.71, 1.33, 1.58 | 1.69, 1.52, 1.44 |
 
-**Tests.** `test_a_write_that_its_clients_kernel_holds_back` and `InputDates.NoByteThatWaitedForAnAcknowledgmentIsDatedLate`. `Fence.ASlowCommandIsBornWithItsLastByte` now expects the date of the packet before the last, 2 ms sooner.
+**Tests.** `test_a_write_that_its_clients_kernel_holds_back` and `InputDates.NoByteThatWaitedForAnAcknowledgmentIsDatedLate`. `Fence.ASlowCommandIsBornWithItsLastByte` now expects the date of the packet before the last, 1 ms sooner.

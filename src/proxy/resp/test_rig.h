@@ -53,7 +53,7 @@ struct Peer {
       if (!std::exchange(resumed, false)) {
         const std::string_view arriving = unsent.view().substr(0, packet_size);
         unused.Append(arriving);
-        dates.OnRead(arriving.size(), /*emptied=*/true, now, now, [this] {
+        dates.OnRead(arriving.size(), /*emptied=*/true, now, now, now, [this] {
           return io::InputDates::Flow{.packet_size_max = inflow.packet_size_max};
         });
         dates.OnAcknowledged(now, 0ns);

@@ -31,17 +31,17 @@ void InputDates::OnEmptyAfterMessage(Instant time) {
 void InputDates::OnEmpty(Instant time) {
   run_size_ = 0;
   if (time < std::max({held_until_, full_until_, handshake_until_})) return;
-  empty_at_ = std::max(empty_at_, time);
-  if (time >= released_at_) since_ = empty_at_;
+  since_ = std::max(since_, time >= released_at_ ? time : std::min(time, last_arrival_));
   held_until_ = full_until_ = Instant::min();
   while (!marks_.empty()) marks_.Pop();
 }
 
-void InputDates::OnRead(size_t size, bool emptied, Instant began, Instant ended, AskKernel ask) {
+void InputDates::OnRead(size_t size, bool emptied, Instant arrived, Instant began, Instant ended,
+                        AskKernel ask) {
   while (!marks_.empty() && marks_.front().start <= read_size_)
     since_ = std::max(since_, marks_.Pop().time);
-  empty_at_ = std::max(empty_at_, since_);
   sent_after_ = since_;
+  last_arrival_ = arrived;
   released_at_ = Instant::max();
   read_size_ += size;
   run_size_ += size;
@@ -54,9 +54,7 @@ void InputDates::OnRead(size_t size, bool emptied, Instant began, Instant ended,
     if (marks_.empty() || beyond >= marks_.back().start + kMarkSpacing)
       marks_.Push({beyond, began});
   }
-  if (!emptied) return;
-  since_ = empty_at_;  // A packet takes along all that was held back.
-  OnEmpty(began);
+  if (emptied) OnEmpty(began);
 }
 
 }  // namespace weir::io

@@ -17,7 +17,7 @@ namespace weir::io {
 // the date stands until the peer has caught up, or until more has come than sockets can queue.
 //
 // Without TCP_NODELAY, the peer's kernel also holds a small packet back until the one before is
-// acknowledged. So until that has had time to work, new input is as old as the last.
+// acknowledged. So until that has had time to work, new input is as old as the last packet.
 class InputDates {
  public:
   // Four times what Linux lets a socket queue by default.
@@ -35,8 +35,7 @@ class InputDates {
   };
   using AskKernel = absl::FunctionRef<Flow()>;
 
-  explicit InputDates(Instant opened_after)
-      : empty_at_(opened_after), since_(opened_after), sent_after_(opened_after) {}
+  explicit InputDates(Instant opened_after) : since_(opened_after), sent_after_(opened_after) {}
 
   // Of the bytes of the last read.
   Instant sent_after() const { return sent_after_; }
@@ -53,8 +52,10 @@ class InputDates {
   void OnEmpty(Instant time);
   // The same, and the input has shown by its messages that the peer has no queue.
   void OnEmptyAfterMessage(Instant time);
-  // Between `began` and `ended`. `emptied` if it took all that there was.
-  void OnRead(size_t size, bool emptied, Instant began, Instant ended, AskKernel ask);
+  // Between `began` and `ended`. `emptied` if it took all that there was. Its last packet had
+  // `arrived` then.
+  void OnRead(size_t size, bool emptied, Instant arrived, Instant began, Instant ended,
+              AskKernel ask);
 
  private:
   // The input from that offset on was sent after that time.
@@ -63,7 +64,7 @@ class InputDates {
     Instant time;
   };
 
-  Instant empty_at_;                      // The next packet left the peer after that.
+  Instant last_arrival_;                  // That packet took along all that was held back.
   Instant since_;                         // The date of the next byte.
   Instant released_at_ = Instant::min();  // What waited for an acknowledgment has come by then.
   Instant sent_after_;

@@ -50,8 +50,10 @@ class Connection {
       }
     }
     if (size > 0) flights_.push_back({left_size_ += size, now + one_way_});
-    for (; !flights_.empty() && flights_.front().time <= now; flights_.pop_front())
+    for (; !flights_.empty() && flights_.front().time <= now; flights_.pop_front()) {
       arrived_size_ = flights_.front().offset;
+      arrived_at_ = now;
+    }
   }
 
   // Returns by how much the date is earlier than the send of the first byte that is read.
@@ -60,7 +62,7 @@ class Connection {
     const size_t size = std::min(size_max, arrived_size_ - read_size_);
     read_size_ += size;
     updates_.push_back({read_size_ + window_, now + one_way_});
-    dates.OnRead(size, /*emptied=*/size < size_max, now, now, [this] {
+    dates.OnRead(size, /*emptied=*/size < size_max, arrived_at_, now, now, [this] {
       return InputDates::Flow{arrived_size_ - read_size_, kPacketSize, 2 * one_way_};
     });
     dates.OnAcknowledged(now, 2 * one_way_);
@@ -89,6 +91,7 @@ class Connection {
   std::deque<Point> updates_;
   size_t flight_size_ = window_;
   Instant next_flight_;
+  Instant arrived_at_;
 };
 
 TEST(InputDates, NoByteIsDatedLaterThanItWouldHaveArrivedAtAnOpenWindow) {
@@ -128,7 +131,7 @@ TEST(InputDates, NoByteThatWaitedForAnAcknowledgmentIsDatedLate) {
     InputDates dates(now);
     // When the oldest byte was sent that is queued, in flight and unread.
     Instant queued = kNever, flying = kNever, unread = kNever;
-    Instant arrives = kNever, kernel_acknowledges = kNever, may_send = now;
+    Instant arrived, arrives = kNever, kernel_acknowledges = kNever, may_send = now;
     for (int tick = 0; tick < 20'000; ++tick, now += kTick) {
       if (happens(send_bits)) queued = std::min(queued, now);
       if (queued != kNever && now >= may_send) {
@@ -138,13 +141,13 @@ TEST(InputDates, NoByteThatWaitedForAnAcknowledgmentIsDatedLate) {
       }
       if (now >= arrives) {
         unread = std::min(unread, flying);
-        arrives = kNever;
+        arrived = std::exchange(arrives, kNever);
         kernel_acknowledges = now + 40ms;
       }
       if (unread == kNever) {
         dates.OnEmpty(now);
       } else if (happens(read_bits)) {
-        dates.OnRead(50, /*emptied=*/true, now, now, [] { return InputDates::Flow(); });
+        dates.OnRead(50, /*emptied=*/true, arrived, now, now, [] { return InputDates::Flow(); });
         ASSERT_LE(dates.sent_after(), std::exchange(unread, kNever) + one_way) << "seed " << seed;
       }
       const bool replies = happens(reply_bits);
@@ -154,6 +157,16 @@ TEST(InputDates, NoByteThatWaitedForAnAcknowledgmentIsDatedLate) {
         may_send = now + one_way;
       }
     }
+  }
+}
+
+TEST(InputDates, WhatFollowsTheReadAfterAStallIsNew) {
+  Connection connection(kMiB, kTick);
+  for (int tick = 0; tick < 200; ++tick) {
+    connection.Send(50);
+    connection.Tick();
+    if ((tick >= 100 && tick < 160) || !connection.has_input()) continue;
+    EXPECT_LT(connection.Read() / 1ms, 3) << tick;
   }
 }
 

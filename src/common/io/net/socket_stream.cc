@@ -364,8 +364,8 @@ ssize_t SocketStream::Receive(std::span<char> room) {
   if (in_crowd()) {
     NoteIfEmpty();
     if (watched_since_ != Instant::max()) watched_since_ = now.steady;
-    dates_.OnRead(count, /*emptied=*/std::cmp_less(count, room.size()), began, now.steady,
-                  [this] { return AskForFlow(); });
+    dates_.OnRead(count, /*emptied=*/std::cmp_less(count, room.size()), arrivals_.arrival(), began,
+                  now.steady, [this] { return AskForFlow(); });
     acknowledgment_timer_.Within(kAcknowledgmentDelay);
   }
   loop().totals().Add(LoopTotals::kReceives);

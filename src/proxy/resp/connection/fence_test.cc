@@ -370,7 +370,7 @@ TEST_F(Fence, ASlowCommandIsBornWithItsLastByte) {
   }
   const Instant finished = rig_.loop.now();
   EXPECT_EQ(Ask("\r\n"), "+OK\r\n");
-  EXPECT_EQ(origin_.birth.at, finished - 2ms);  // It may have waited for the packet before.
+  EXPECT_EQ(origin_.birth.at, finished - 1ms);  // It may have waited for the packet before.
 }
 
 TEST_F(Fence, AConnectionIsAnotherPartyAfterAWriteInDoubt) {
