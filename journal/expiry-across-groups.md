@@ -34,3 +34,4 @@ The model of transactions had no deadlines, and the simulator let each value exp
 I first meant to have the search for a linearization expire such keys together. That would reject legal histories: a deadline can pass between the home's look at its clocks and its commit, so a key may outlive its twin by that long in a transaction that reads only the one.
 
 A tester's script that watches an expired key had 1 of 20 `EXEC`s fail on the final build, in a run that shared four cores with a flood. It then had none of 200 on cores of its own. A take-over or a slow reading of the clocks would explain that legally, but it was not traced.
+Beside busy loops, 2 of 1,560 then failed. The first was on the key without a deadline, amid a stall of 180 ms. For the second, take-overs were counted: two fell between its `WATCH` and its reply. The manual allows a nil for that.
