@@ -89,8 +89,7 @@ TEST(Pipeline, OneWhoseAnswerComesFirstTakesTheLaterOfTheTwo) {
   }
 }
 
-TEST(Pipeline, KeysWithTheSameHashKeepTheirOwnValues) {
-  Rig rig;
+std::pair<std::string, std::string> KeysWithOneHash(Rig& rig) {
   rig.Run("GET k");
   // The connection's first party is its seed.
   std::map<uint32_t, std::string> by_hash;
@@ -100,6 +99,19 @@ TEST(Pipeline, KeysWithTheSameHashKeepTheirOwnValues) {
     second = std::to_string(number);
     first = by_hash.try_emplace(Hash(second, rig.store.party), second).first->second;
   }
+  return {first, second};
+}
+
+TEST(Pipeline, NoWritePassesAGetByWayOfAnotherKeyWithItsHash) {
+  Rig rig;
+  const auto [first, second] = KeysWithOneHash(rig);
+  rig.Send(fmt::format("GET {0}\nSET {1} 1\nSET {0} 2\n", first, second));
+  EXPECT_EQ(rig.store.pending_count(), 1);
+}
+
+TEST(Pipeline, KeysWithTheSameHashKeepTheirOwnValues) {
+  Rig rig;
+  const auto [first, second] = KeysWithOneHash(rig);
   rig.store.data = {{first, "first"}, {second, "second"}};
   for (const std::string& key : {first, second}) rig.Send("GET " + key + "\n");
   EXPECT_EQ(rig.store.pending_count(), 1);
@@ -130,6 +142,16 @@ TEST(Pipeline, AfterAnUnknownOutcomeAWritePassesNoneFromBefore) {
   rig.Send("SET k 2\nSET j 1\nSET j 2\n");
   EXPECT_EQ(rig.store.pending_count(), 3);
   EXPECT_THAT(rig.Ask("GET k\n"), EndsWith("+OK\r\n+OK\r\n+OK\r\n+OK\r\n" + Bulk("2")));
+}
+
+TEST(Pipeline, NorDoesItPassThemBehindALaterGet) {
+  Rig rig;
+  rig.Run("GET k");
+  rig.Send("SET other 1\nSET k 1\n");
+  rig.store.Step(0, {Status::Code::kUnknown, "no answer"});
+  rig.store.Step(0);
+  rig.Send("GET k\nSET k 2\n");
+  EXPECT_EQ(rig.store.pending_count(), 1);
 }
 
 TEST(Pipeline, NorDoesItPassThemBehindALaterRider) {

@@ -86,6 +86,16 @@ TEST_F(Scenario, ALookupBetweenTwoWritesSeesTheFirstAsThatCommits) {
   EXPECT_EQ(sender.Await(sender.Get(3, /*follows=*/false, second.at)).value, "first");
 }
 
+TEST_F(Scenario, NorDoesItSeeThatWriteSooner) {
+  Scene scene(3);
+  Sender sender(scene);
+  ASSERT_TRUE(scene.Call(wire::Hold{.key = "k", .freeze = true}));
+  const auto& put = sender.Put(1, "held");
+  const auto& get = sender.Await(sender.Get(1, /*follows=*/true));
+  EXPECT_EQ(get.value, "held");
+  EXPECT_GT(get.time + 1ms, sender.Await(put).time);
+}
+
 TEST_F(Scenario, ALookupFollowsOnlyBlindWritesThatHaveArrived) {
   Scene scene(3);
   Sender sender(scene);
@@ -133,7 +143,10 @@ TEST_F(Scenario, AKeyThatExpiredBeforeAMarkedWriteIsGoneAtItsMark) {
                                 .expiry = Operation::Expiry::kAfter,
                                 .expiry_ms = 20}));
   scene.Pass(100ms);
+  const auto& early = sender.Get(1, /*follows=*/false);
   const wire::Stamp mark = sender.Await(sender.Put(2, "new", /*is_marked=*/true)).at;
+  // It is read again once the time has committed, and the write with that.
+  EXPECT_EQ(sender.Await(early).at, wire::Stamp());
   const auto& get = sender.Await(sender.Get(1, /*follows=*/false, mark));
   EXPECT_EQ(get.code, Code::kOk);
   EXPECT_EQ(get.value, "none");

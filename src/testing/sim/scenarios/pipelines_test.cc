@@ -154,6 +154,8 @@ class Port final : public Node {
       command.words = {"SET", key, command.use.value};
       if (draw == 0) command.words.insert(command.words.end(), {"EX", "3600"});
       if (draw == 1) command.words.front() = "GETSET";
+      if (draw == 2 && key != keys_.back())
+        command.words = {"MSET", key, command.use.value, keys_.back(), command.use.value};
     } else if (draw < 22) {
       command.words = {"RANGE", key, keys_[chance.Between(first, keys_.size() - 1)] + "!"};
     } else if (draw == 22) {
@@ -188,6 +190,7 @@ class Port final : public Node {
                    : head.starts_with('-')      ? Use::Kind::kRefusedWrite
                                                 : Use::Kind::kWrite;
         record_.uses[words[1]].push_back(use);
+        if (words[0] == "MSET") record_.uses[words[3]].push_back(use);
       } else if (has_value) {
         note_read(words[1], value);
       }
