@@ -148,6 +148,7 @@ void ServedRange::Serve(Item to, const wire::Get& request, uint64_t hash, Lookup
   const bool is_ordered = order.issue.client != 0;
   if (is_ordered && request.at == wire::kLatest) {
     order.is_passed = order.is_passed || MayBePassed(log_, order.issue, request.party.value, hash);
+    if (order.is_passed) log_.KeepMarks();
     const Position mark = order.at_end ? writes_.keys().recent_keys().MarkOf(hash) : 0;
     if (mark > log_.commit() && !log_.state().secondary.follows())
       return ServeAtEnd(to, request, mark, order);

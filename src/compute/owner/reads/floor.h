@@ -37,7 +37,7 @@ class Floor {
 
   // Stays at or below that position for a second at least.
   void Keep(Position position, Instant now) { kept_.Add(position, now); }
-  // For half a second at least. A busy range always has such a position, and its flushes keep every
+  // For 150 ms at least. A busy range always has such a position, and its flushes keep every
   // version since.
   void KeepBriefly(Position position, Instant now) { kept_briefly_.Add(position, now); }
 
@@ -72,7 +72,7 @@ class Floor {
 
  private:
   static constexpr Duration kPeriod = 1500ms;
-  static constexpr Duration kBriefPeriod = 500ms;
+  static constexpr Duration kBriefPeriod = 150ms;
 
   struct Read {
     Position position;

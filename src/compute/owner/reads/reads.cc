@@ -375,6 +375,7 @@ void Reads<Call>::Unstamp(const Batch& batch, const Read& read, wire::Answer& an
   wire::Lookup::Reply reply;
   if (!Decode(answer.body, reply) || (!is_passed && reply.at.position <= batch.appended)) return;
   reply.at = {};
+  batch.log->KeepMarks();
   Encode(room, reply);
   answer.body = room.view();
 }
@@ -483,6 +484,8 @@ template <class Call>
 void Reads<Call>::OnLate(Id id) {
   Batch* batch = batches_.Find(id);
   if (batch == nullptr || batch->asked_count == 0) return;
+  if (kLooksUp && batch->log->last_mark() >= batch->appended)
+    batch->log->floor().KeepBriefly(batch->call.point.commit, loop_.now());
   for (Read& read : batch->reads) {
     if (read.stage != Read::Stage::kAsked) continue;
     if (read.session != 0 && !server_.IsOpen({.session = read.session})) {

@@ -91,6 +91,10 @@ class Replicator {
     floor_.KeepBriefly(last_mark_ = window_.end(), lane_.loop.now());
     return last_marks_[key_hash % last_marks_.size()] = last_mark_;
   }
+  // A lookup has lost its stamp, and will come back for one of the marks.
+  void KeepMarks() {
+    if (last_mark_ != 0 && last_mark_ >= floor_.highest()) KeepReadable(floor_.highest());
+  }
   Position last_mark() const { return last_mark_; }
   // No earlier than that key's.
   Position last_mark(uint64_t key_hash) const { return last_marks_[key_hash % last_marks_.size()]; }

@@ -123,7 +123,7 @@ TEST_F(Scenario, ALookupThatArrivesBehindAMarkedWriteHasNoStampEvenAfterACrash) 
   }
 }
 
-TEST_F(Scenario, AMarkStaysReadableThroughFlushes) {
+TEST_F(Scenario, AMarkStaysReadableThroughFlushesOnceALookupNeedsIt) {
   Scene scene(3);
   Sender sender(scene);
   scene.Pass(5s);  // A new owner keeps all.
@@ -131,7 +131,13 @@ TEST_F(Scenario, AMarkStaysReadableThroughFlushes) {
   scene.Pass(5s);
   sender.Await(sender.Put(1, "old"));
   const wire::Stamp mark = sender.Await(sender.Put(2, "new", /*is_marked=*/true)).at;
-  for (int count = 0; count < 40; ++count) scene.Put("other", std::string(kKiB, 'v'));
+  scene.Put("other", "");
+  scene.Pass(100ms);
+  EXPECT_EQ(sender.Await(sender.Get(1, /*follows=*/false)).at, wire::Stamp());
+  for (int count = 0; count < 40; ++count) {
+    scene.Put("other", std::string(kKiB, 'v'));
+    scene.Pass(20ms);
+  }
   EXPECT_EQ(sender.Await(sender.Get(1, /*follows=*/false, mark)).value, "old");
 }
 
