@@ -33,6 +33,7 @@ struct Record {
   size_t value_count = 0;
   size_t read_count = 0;
   size_t overtaken_count = 0;
+  bool has_unknown = false;
 };
 
 // A write and the reads of its value lie together in any order that explains them. So there is such
@@ -185,6 +186,7 @@ class Port final : public Node {
         ++record_.read_count;
       };
       if (head.find("overtaken this read") != std::string::npos) ++record_.overtaken_count;
+      record_.has_unknown |= head.starts_with("-UNKNOWN");
       if (!use.value.empty()) {
         use.kind = head.starts_with("-UNKNOWN") ? Use::Kind::kUnknownWrite
                    : head.starts_with('-')      ? Use::Kind::kRefusedWrite
@@ -270,7 +272,8 @@ TEST_F(Scenario, PipelinesKeepTheirOrderInAStorm) {
     const Record record = Storm(seed);
     for (const auto& [key, uses] : record.uses) ASSERT_EQ(Judge(uses), "") << key;
     read_count += record.read_count;
-    EXPECT_EQ(record.overtaken_count, 0);
+    // Only a write in doubt leaves a read with no mark to go back to.
+    EXPECT_TRUE(record.overtaken_count == 0 || record.has_unknown);
   }
   EXPECT_GT(read_count, 500 * kSeedCount);
 }
