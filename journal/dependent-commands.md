@@ -52,14 +52,31 @@ All of this needs level 4, which clients hear of with the roster. Riding stays f
 
 ## What it gains
 
-See the figures below, which are still being taken.
+The machine was shared, with load averages of 50 to 130, and the noise is often larger than the gain. Release 0.6.0 before this work and the new build ran in turn, on the load above:
+
+| Writes, ms: median, 90%, 99% | Before | After |
+| --- | --- | --- |
+| A load average of 50 to 70 | 27.5, 42.5, 61; 4.8% late | 26.2, 32.2, 44; 0.2% late. 25.2, 29.4, 48; 0.8% late. |
+| Over 120 | 32, 115, refused. 39, 65, 91. 30, 49, 74. | 40, 110, 470. 27, 34, 58. 25, 30, 44. |
+| Commands that waited | 5,756 to 6,075 | 75 to 99 |
+
+In pairs at the same time against the same build with the new rules switched off, the proxy's and the owners' CPU differed by under 2%, and the memory nodes' by -1% to 5%.
+
+Three `SET`s to four `RANGE`s, 20,000 a second on 16 connections, with verbs of 4 ms. A share goes to one interval of 20 keys without braces. Each pair of figures is one run's median and 99% of the `SET`s, in ms.
+
+| Share | Before | After |
+| --- | --- | --- |
+| None | 6.3, 14 | 6.3, 13 |
+| 5% | 28, 424. 7.9, 214. 7.5, 27. | 6.7, 18. 7.3, 21. 7.0, 18. |
+| 15% | 87, 616. 94, 593. 110, 760. With 7% to 11% refused. | 11, 38. 11, 37. **17, 870 with 7% refused.** |
+| 50% | 45% refused | **41% refused** |
 
 ## What it costs
 
-- A range with marks keeps half a second to a second of overwritten versions in its flushes. I first used the 1.5 to 3 s of other readers, and the disks wrote 9% to 12% more with these small memtables.
+- A range with marks keeps 150 to 300 ms of overwritten versions in its flushes, and up to 3 s once a lookup has lost its stamp. With 1.5 million keys the disks wrote 1% more. **With 170,000 keys they wrote 33% more,** as memtables then last under a second, and files with such versions are merged sooner. Keeping 0.5 to 1 s had cost 39% to 44% there.
 - A marked write and a read that follows one travel alone, and close the frames ahead of them.
-- A marked write first has the range's time logged if any of its keys may have expired. That takes the round trip that it saved.
-- A `GET` gets `BUSY` if it lost its stamp and the write behind it ended as `UNKNOWN`, or if the mark can no longer be read: after a join, or when its turn comes over half a second later.
+- A marked write first has the range's time logged if any of its keys may have expired. That takes the round trip that it saved, and a read behind it is then sent back. With `--shape expiring` the median fell by 1 ms in three pairs, but **the 99% rose** from 49, 34 and 33 ms to 56, 38 and 54.
+- A `GET` gets `BUSY` if it lost its stamp and the write behind it ended as `UNKNOWN`, or if the mark can no longer be read: after a join, or when it is kept from its owner for over 150 ms while the write is not.
 
 ## What went wrong
 
@@ -73,6 +90,8 @@ See the figures below, which are still being taken.
 `Scenario.PipelinesKeepTheirOrderInAStorm` runs two real ports with their routers under the simulator's nemesis. Every `SET` has its own value, so an order exists unless writes with their reads precede each other in a circle.
 
 `marks_test.cc` has the owner's rules, and `pipeline_test.cc` the port's.
+
+I removed 21 rules in turn. Five went unnoticed at first, and got tests: the party, keys with one hash, the commit before an answer from the log, a lookup that is read again after an expiry, and the router's wait for a write that has not left. Now each removal fails a test.
 
 ## What is left
 
