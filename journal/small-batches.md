@@ -39,7 +39,16 @@ I had expected the pacers to hold most of the 7 ms. **With every deliberate wait
 | 1, 2, 1, without waits | 442 | 0.19 | 14 |
 | 4 that also serve Redis, 3 | 409 | 0.59 | 25 |
 
-Each write has its lookup and half a `DEL`. So the line through these is about 7 µs, and 35 to 40 µs for each message. The call that sends takes 16 of them, and the one that receives 5. The rest is wake-ups, small batches and cold caches, and perhaps that 32 busy processors share 16 cores.
+Fewer lanes cost the other loads more than that gains, so the defaults stay. These are thousand writes a second in two rounds, of which the first had a busy host.
+
+| Lanes | C++ client | 8,192 in flight | 32,768 in flight | A pool without pipelining |
+| --- | --- | --- | --- | --- |
+| 3, 3, 3 | 1,280; 1,590 | 376; 429 | 677; 824 | 123; 159 |
+| 3, 3, 2 | 1,409; 1,615 | 348; 433 | 777; 829 | 146; 151 |
+| 3, 2, 2 | 1,561; 1,649 | 392; 489 | 814; 866 | 100; 110 |
+| 2, 2, 2 | 1,346; 1,361 | 417; 502 | 687; 762 | 101; 113 |
+
+Each write has its lookup and half a `DEL`. So the line through the first of those tables is about 7 µs, and 35 to 40 µs for each message. The call that sends takes 16 of them, and the one that receives 5. The rest is wake-ups, small batches and cold caches, and perhaps that 32 busy processors share 16 cores.
 Nine port lanes, nine owners and three memory nodes have 108 connections, and the compute nodes send one message for every five commands. The C++ client has one stage fewer, and four times the window.
 
 The lease threads are 6% of the CPU with a third of the lanes, and less with all. About 2% of the commands wait for clocks on one machine and 7% at full size, mostly on the load's hot keys.
