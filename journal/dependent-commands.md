@@ -76,6 +76,7 @@ Three `SET`s to four `RANGE`s, 20,000 a second on 16 connections, with verbs of 
 - A range with marks keeps 150 to 300 ms of overwritten versions in its flushes, and up to 3 s once a lookup has lost its stamp. With 1.5 million keys the disks wrote 1% more. **With 170,000 keys they wrote 33% more,** as memtables then last under a second, and files with such versions are merged sooner. Keeping 0.5 to 1 s had cost 39% to 44% there.
 - A marked write and a read that follows one travel alone, and close the frames ahead of them.
 - A marked write first has the range's time logged if any of its keys may have expired. That takes the round trip that it saved, and a read behind it is then sent back. With `--shape expiring` the median fell by 1 ms in three pairs, but **the 99% rose** from 49, 34 and 33 ms to 56, 38 and 54.
+  So a connection marks no write for a second after it has had to read at a mark. Three more pairs then gave 42, 30 and 30 ms without the new rules, and 35, 33 and 31 with them. Where keys expire, this work gains nothing.
 - A `GET` gets `BUSY` if it lost its stamp and the write behind it ended as `UNKNOWN`, or if the mark can no longer be read: after a join, or when it is kept from its owner for over 150 ms while the write is not.
 
 ## What went wrong

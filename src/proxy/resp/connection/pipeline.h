@@ -246,6 +246,7 @@ class Pipeline final : client::Completion {
   Instant last_arrival_;
   Instant answered_at_;
   Instant slow_at_;
+  Instant marks_from_ = Instant::min();
   Instant overloaded_until_;
   Instant patient_until_;
   Instant busy_at_ = Instant::min();  // When the store last refused a write.

@@ -18,6 +18,10 @@ using Kind = Request::Kind;
 using Reply = Slot::Reply;
 using State = Slot::State;
 
+// Reading again costs more than the wait that a mark saves. Where keys expire it is the rule, as
+// the owner holds marked writes for the time.
+constexpr Duration kMarkPause = 1s;
+
 Counter repeated_reads("weir_resp_repeated_lookups_total",
                        "Reads sent again, as their answers may have been out of order.");
 
@@ -100,6 +104,7 @@ void Pipeline::TryToPass(Number number, const Window::Numbers& predecessors) {
   for (const Number other : predecessors) {
     const std::optional<Number> lookup = LookupAtRisk(other);
     if (!lookup) continue;
+    if (loop_.now() < marks_from_) return;
     // It may be ahead for its hash alone.
     if (!MayBeMarked(write) || number - *lookup > UINT16_MAX ||
         window_.LeastKeyOf(window_.at(*lookup)) != window_.LeastKeyOf(write)) {
@@ -302,6 +307,7 @@ void Pipeline::Judge(Follower& follower) {
     return Refuse(number, "BUSY a later write may have overtaken this read");
   }
   if (RefusalOf(read)) return BeginOrRefuse(number);
+  marks_from_ = loop_.now() + kMarkPause;
   Send(number, {.mark = write->at});
 }
 

@@ -272,6 +272,14 @@ TEST(Pipeline, AGetThatWasPassedIsReadAtTheMarkOfTheFirstWriteThatLanded) {
   rig.store.Step(2);
   rig.store.Step(3);
   EXPECT_EQ(rig.Ask(""), Bulk("old") + "-BUSY full\r\n+OK\r\n+OK\r\n");
+
+  // For a while, writes then wait.
+  for (const size_t count : {1, 2}) {
+    rig.Send("GET k\nSET k 4\n");
+    EXPECT_EQ(rig.store.pending_count(), count);
+    rig.Settle();
+    rig.Turn(1s);
+  }
 }
 
 TEST(Pipeline, OneThatAWriteInDoubtMayHavePassedIsRefused) {
