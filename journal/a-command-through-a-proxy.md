@@ -48,3 +48,7 @@ The first run of the model was `weir-wire-model`. The second was its simpler for
 ## The second cluster
 
 The questions: on the same machines, what do a port without limits, a planner that relieves slow nodes first, and the quicker transfers gain? What do moves gain at all? What does a pool of short pipelines carry?
+
+## The third cluster
+
+The questions: is the C++ client any slower, and are proxies and transfers any quicker, in three runs of each build in turn? What happens with the user's 750 ranges, beside a backup, an overload and faults?
