@@ -201,7 +201,7 @@ absl::Status OutputFile::Failure(int error_number) const {
 absl::StatusOr<InputFile> InputFile::Open(const std::string& path, WorkerPool& worker_pool,
                                           FileRole role) {
   InputFile input;
-  input.role_ = role;
+  input.role_ = std::move(role);
   input.worker_pool_ = &worker_pool;
   input.name_ = path == "-" ? "standard input" : path;
   // Opening a pipe would wait for its writer.

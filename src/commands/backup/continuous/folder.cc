@@ -128,7 +128,7 @@ std::optional<Span> ParseChanges(std::string_view name) {
 
 BlockFile::BlockFile(std::unique_ptr<OutputFile> output, FileRole role)
     : output_(std::move(output)),
-      writer_([this](std::string_view bytes) { return output_->Write(bytes); }, role) {}
+      writer_([this](std::string_view bytes) { return output_->Write(bytes); }, std::move(role)) {}
 
 absl::Status BlockFile::Add(const Block& block) {
   const std::lock_guard lock(mutex_);

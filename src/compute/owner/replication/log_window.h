@@ -38,7 +38,8 @@ class LogWindow {
   log::Record EndingFrom(Position mark) const {
     const std::span<const Entry> all = records_.items();
     const auto next = std::ranges::lower_bound(all, mark, {}, &Entry::start);
-    WEIR_CHECK(next != all.begin() && mark <= end_);
+    WEIR_CHECK(next != all.begin());
+    WEIR_CHECK(mark <= end_);
     return *log::Record::Peek(std::prev(next)->bytes.view());
   }
 

@@ -58,7 +58,7 @@ class Sender {
     return answer;
   }
 
-  const Answer& Await(const Answer& answer) {
+  Answer Await(const Answer& answer) {
     while (!answer.code) scene_.Pass(100us);
     return answer;
   }
