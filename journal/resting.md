@@ -148,5 +148,5 @@ The lapses are right, and stay. A spell now gets one line in the log, and `weir_
 
 ## Two tests that changed
 
-- `ASlowNodeKeepsItsRangesIfTheRestAreBusy` has lanes that are 90% busy, where it had 70%, since relief now goes on up to 85%. A new test asks for relief at 65%.
-- `OneThatStaysSlowStaysEmpty` allowed no move from 10 s on. The healthy nodes are now evened out later, once the cluster is calm, so it allows none from 130 s on, for as long as before. Until then it checks at every look that the slow node is empty.
+- `ASlowNodeKeepsItsRangesIfTheRestAreBusy` has lanes that are 86% busy, where it had 70%, since relief now goes on up to 85%. A new test asks for relief at 65%.
+- `OneThatStaysSlowStaysEmpty` was loosened for the first form, to allow moves for two minutes. A reviewer (a model) objected. The final form passes the test as it was, so that is back.

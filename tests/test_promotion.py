@@ -181,17 +181,26 @@ def test_a_notice_that_is_put_back_stops_no_primary(primary, cluster, tmp_path):
     assert primary.patient().set("still", "writable")
 
 
-def let_it_change(path, process):
+def let_it_change(path, process, has_overrun):
     """The process is frozen before and after."""
-    before = path.read_bytes()
+    def content():
+        with contextlib.suppress(FileNotFoundError):  # A promotion that ends removes its request.
+            return path.read_bytes()
+
+    before = content()
     process.send_signal(signal.SIGCONT)
-    wait_until(lambda: path.read_bytes() != before)
+    wait_until(lambda: has_overrun() or content() != before)
     process.send_signal(signal.SIGSTOP)
 
 
-def test_a_switch_can_be_called_off_after_a_notice_that_the_backup_never_saw(primary, cluster,
-                                                                             tmp_path):
-    secondary, folder, secret = cluster, tmp_path / "backup", switch_secret(tmp_path)
+def kill_a_promotion_after_its_notice(primary, secondary, folder, secret):
+    """False if the promotion got to its notice before the backup was frozen for good."""
+    def has_notice():
+        return bool(list(folder.glob("switch/notice-*")))
+
+    def has_overrun():
+        return has_notice() or promotion.poll() == 0
+
     request, backup = folder / "switch/request", Backup(primary, folder, secret)
     with contextlib.ExitStack() as stack:
         backup.start()
@@ -205,10 +214,12 @@ def test_a_switch_can_be_called_off_after_a_notice_that_the_backup_never_saw(pri
         stack.callback(promotion.kill)
         wait_until(request.exists)
         promotion.send_signal(signal.SIGSTOP)
-        let_it_change(answer, backup)
+        let_it_change(answer, backup, has_overrun)
         while not backup.said("is now read-only"):
-            let_it_change(request, promotion)
-            let_it_change(answer, backup)
+            let_it_change(request, promotion, has_overrun)
+            let_it_change(answer, backup, has_overrun)
+        if has_overrun():
+            return False
         backup.send_signal(signal.SIGCONT)
         backup.next_point()
         backup.send_signal(signal.SIGSTOP)
@@ -219,14 +230,28 @@ def test_a_switch_can_be_called_off_after_a_notice_that_the_backup_never_saw(pri
         fcntl.fcntl(watch, fcntl.F_SETOWN, promotion.pid)
         fcntl.fcntl(watch, fcntl.F_NOTIFY, fcntl.DN_ACCESS)
         promotion.send_signal(signal.SIGCONT)
-        if promotion.wait(120) == 0:
-            pytest.skip("the promotion ended without being killed")
-        assert promotion.returncode == -signal.SIGKILL and list(folder.glob("switch/notice-*"))
-    assert_read_only(secondary.patient())
-    primary.run("promote")
-    with Backup(primary, folder, secret, name="later").running() as later:
-        wait_until(lambda: later.said("is now read-only|dropping the notice"))
-    assert primary.patient().set("still", "writable")
+        assert promotion.wait(120) in (0, -signal.SIGKILL)
+        return promotion.returncode != 0 and has_notice()
+
+
+def test_a_switch_can_be_called_off_after_a_notice_that_the_backup_never_saw(tmp_path):
+    secret = switch_secret(tmp_path)
+    for attempt in range(6):
+        place = tmp_path / str(attempt)
+        place.mkdir()
+        with managed_cluster(place / "primary") as primary, \
+                managed_cluster(place / "secondary") as secondary:
+            primary.up(compute=1, **LONG_LEASE)
+            secondary.up(**LONG_LEASE)
+            if not kill_a_promotion_after_its_notice(primary, secondary, place / "backup", secret):
+                continue
+            assert_read_only(secondary.patient())
+            primary.run("promote")
+            with Backup(primary, place / "backup", secret, name="later").running() as later:
+                wait_until(lambda: later.said("is now read-only|dropping the notice"))
+            assert primary.patient().set("still", "writable")
+            return
+    pytest.fail("no promotion was killed just after its notice")
 
 
 @pytest.mark.parametrize("their_secret", [None, "of a stranger"])

@@ -12,6 +12,7 @@ from admin import (call_etcd, differences, everything, fill_four_ranges, starts,
                    write_without)
 from closures import trust_disks
 from patience import pipelined
+from test_missed_joins import assert_asks_for_the_flag
 from waiting import wait_until
 
 MEMORY = ["memory-0", "memory-1", "memory-2"]
@@ -176,8 +177,10 @@ def test_a_recovery_from_before_a_join_gives_every_key_a_range(cluster, tmp_path
 
     wait_until(lambda: "accept-loss" in remedies(cluster))
     # Without routes nothing shows that the upper copy is from before a join.
-    cluster.run("recover", "--accept-loss",
-                *["--no-unlisted-nodes"] * (upper_copy == "deleted" or routes == "kept"))
+    needs_flag = upper_copy == "deleted" or routes == "kept"
+    if needs_flag:
+        assert_asks_for_the_flag(cluster)
+    cluster.run("recover", "--accept-loss", *["--no-unlisted-nodes"] * needs_flag)
     cluster.wait_healthy()
     assert differences(everything(cluster.redis()), rows) == []
     write(cluster.redis(), {b"b0": b"new"})

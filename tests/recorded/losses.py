@@ -45,8 +45,10 @@ class Losses(Faults):
             done = self._cluster.run("recover", "--accept-loss", check=False)
             report = done.stdout
             if "from before a split or a join" in done.stderr:
-                report += self._cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
-                                            check=False).stdout
+                more = self._cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
+                                         check=False).stdout
+                assert "from the time of a join" in more or not REOPENED.search(more), more
+                report += more
             print(report)
             listed.extend((start.encode(), end.encode() or b"\xff")
                           for start, end in REOPENED.findall(report))

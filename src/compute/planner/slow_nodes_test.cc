@@ -59,9 +59,6 @@ TEST_F(SlowNodesTest, ASlowNodeIsSoonEmptiedAndReturnsSlowly) {
 TEST_F(SlowNodesTest, OneThatStaysSlowStaysEmpty) {
   trial.distances["c1"] = 45ms;
   Serve(10s);
-  // The others are evened out once the cluster has been calm for a while.
-  for (const Instant end = trial.now + 2min; trial.now < end; Serve(kLookPause))
-    ASSERT_THAT(EmptyNodes(), ElementsAre("c1"));
   trial.take_count = 0;
   Serve(6min);
   EXPECT_THAT(EmptyNodes(), ElementsAre("c1"));
@@ -153,8 +150,8 @@ TEST_F(SlowNodesTest, ALaneThatIsSlowToTakeRangesIsGivenNoSecondShare) {
 }
 
 TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
-  trial.busy_percent = 90;
-  Serve(30s);
+  trial.busy_percent = 86;
+  Serve(1min);
   trial.distances["c1"] = 45ms;
   Serve(20s);
   EXPECT_EQ(trial.take_count, 0);

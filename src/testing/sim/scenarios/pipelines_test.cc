@@ -1,6 +1,7 @@
 // Redis ports with deep pipelines on a few keys, in a storm of faults.
 
 #include <deque>
+#include <set>
 
 #include "proxy/resp/test_rig.h"
 #include "testing/sim/actors/nemesis.h"
@@ -32,8 +33,9 @@ struct Record {
   std::map<std::string, std::vector<Use>> uses;  // By key.
   size_t value_count = 0;
   size_t read_count = 0;
-  size_t overtaken_count = 0;
-  bool has_unknown = false;
+  // Reads that were refused as overtaken. Only the next write of the key that may have taken effect
+  // excuses one, by being in doubt: that leaves no mark to go back to.
+  size_t unexcused_count = 0;
 };
 
 // A write and the reads of its value lie together in any order that explains them. So there is such
@@ -123,6 +125,7 @@ class Port final : public Node {
   struct Connection {
     resp::Peer peer;
     std::deque<Command> open;
+    std::multiset<std::string> overtaken;  // Keys of reads whose next write is still to come.
     size_t left = 0;
     size_t sent_count = 0;
     Duration next{};
@@ -166,6 +169,19 @@ class Port final : public Node {
     it.open.push_back(std::move(command));
   }
 
+  void CountOvertaken(Connection& it, const std::vector<std::string>& words,
+                      std::string_view reply) {
+    if (reply.find("overtaken this read") != std::string_view::npos) {
+      it.overtaken.insert(words[1]);
+      ++record_.unexcused_count;
+    }
+    const bool is_unknown = reply.starts_with("-UNKNOWN");
+    if (words[0] == "GET" || words[0] == "RANGE" || (reply.starts_with('-') && !is_unknown)) return;
+    size_t count = it.overtaken.erase(words[1]);
+    if (words[0] == "MSET") count += it.overtaken.erase(words[3]);
+    if (is_unknown) record_.unexcused_count -= count;
+  }
+
   // The port writes whole replies. A key that is absent tells nothing here.
   void TakeReplies(Connection& it) {
     const std::string bytes = std::exchange(it.peer.received, "");
@@ -185,8 +201,7 @@ class Port final : public Node {
         record_.uses[key].emplace_back(read).value = found;
         ++record_.read_count;
       };
-      if (head.find("overtaken this read") != std::string::npos) ++record_.overtaken_count;
-      record_.has_unknown |= head.starts_with("-UNKNOWN");
+      CountOvertaken(it, words, head);
       if (!use.value.empty()) {
         use.kind = head.starts_with("-UNKNOWN") ? Use::Kind::kUnknownWrite
                    : head.starts_with('-')      ? Use::Kind::kRefusedWrite
@@ -266,14 +281,16 @@ Record Storm(uint64_t seed) {
 
 TEST_F(Scenario, PipelinesKeepTheirOrderInAStorm) {
   constexpr uint64_t kSeedCount = 60;
+  // In this one a write that has passed two reads ends in doubt.
+  constexpr uint64_t kSeedOfDoubt = 789;
   size_t read_count = 0;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+  for (uint64_t index = 0; index <= kSeedCount; ++index) {
+    const uint64_t seed = index < kSeedCount ? index : kSeedOfDoubt;
     SCOPED_TRACE(seed);
     const Record record = Storm(seed);
     for (const auto& [key, uses] : record.uses) ASSERT_EQ(Judge(uses), "") << key;
     read_count += record.read_count;
-    // Only a write in doubt leaves a read with no mark to go back to.
-    EXPECT_TRUE(record.overtaken_count == 0 || record.has_unknown);
+    EXPECT_EQ(record.unexcused_count, 0);
   }
   EXPECT_GT(read_count, 500 * kSeedCount);
 }
