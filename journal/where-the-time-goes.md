@@ -327,6 +327,8 @@ An earlier benchmark had been stopped by its time limit just before each of thos
 
 ## What stands in the way
 
+[Later runs](a-command-through-a-proxy.md) trace a command through a proxy, and have 750 ranges.
+
 | Gap | The measurement that shows it |
 | --- | --- |
 | On these machines nothing holds 50 ms. | The model missed between 0.2% and 65% in every run, and its worst write never took under 120 ms. One quiet machine holds the whole rate. |
