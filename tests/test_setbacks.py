@@ -12,7 +12,6 @@ import pytest
 from closures import trust_disks
 from conftest import managed_cluster
 from network import Network
-from open_bugs import open_bug, promise
 from test_clean_stops import NAMES
 from test_etcd import replace_etcd
 from test_promises import in_own_process
@@ -73,7 +72,7 @@ def go_back(folder, spare, vouches=True):
             assert read(cluster.redis()) is None, "the old disks answered"
             return
         trust_disks(cluster)
-        promise(cluster.patient().get("z") == b"new", "the third copy was passed over")
+        assert cluster.patient().get("z") == b"new", "the third copy was passed over"
 
 
 @pytest.mark.parametrize("spare", ["runs", "starts last", "lacks etcd"])
@@ -85,7 +84,6 @@ def test_old_disks_stay_closed_until_and_after_a_late_node_has_started(tmp_path)
     in_own_process(partial(go_back, spare="starts late", vouches=False), tmp_path)
 
 
-@open_bug("two old disks that are vouched for before any take-over outvote the third", race=True)
 def test_a_copy_that_answers_outweighs_two_old_disks_that_are_vouched_for(tmp_path):
     in_own_process(partial(go_back, spare="starts late"), tmp_path)
 

@@ -23,7 +23,6 @@
 
 **What is left.** A node that is marked as draining is not waited for, since a drained one may be switched off. If the old etcd lists none of the nodes that know better, the rest see just what they would after a power cut at that time, and must reopen. `tests/test_open_recover.py` has that case.
 
-An operator who then wrongly vouches for the two old disks, just after the last node has started, got the old value in 6 runs of 10, although the third copy answered. Probably no take-over has compared the copies by then, and the two make a quorum alone.
-`--trust-disks` could refuse disks that are behind an answering copy, which was not built. `test_a_copy_that_answers_outweighs_two_old_disks_that_are_vouched_for` shows it, and is expected to fail.
+Vouching for the two old disks then had [a race of its own](old-disks-that-are-vouched-for-outvote-a-copy.md).
 
 **Tests.** `test_old_disks_stay_closed_until_and_after_a_late_node_has_started` and the test of a full stop in `tests/test_setbacks.py`, and `test_retired_nodes_are_not_served_from_a_restored_etcd_that_lists_a_silent_survivor`.
